@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.cenotaph</groupId>
+    <artifactId>cenotaph</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>cenotaph-core</artifactId>
+  <description>The fence log, and the clock and disk that nodes run on</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

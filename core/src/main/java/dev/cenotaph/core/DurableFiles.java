@@ -1,0 +1,48 @@
+package dev.cenotaph.core;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** File system changes that survive a power cut once they return. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Syncs a file's contents, or a folder's list of names. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Creates a folder and any parents that are missing. */
+  public static void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(parent(folder));
+      Files.createDirectories(folder);
+      sync(parent(folder));
+    }
+  }
+
+  /** Replaces a file's contents; a crash leaves the old ones or the new. */
+  public static void replace(Path file, byte[] contents) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Files.write(draft, contents);
+    sync(draft);
+    rename(draft, file);
+  }
+
+  /** Renames a file or folder whose contents are already synced. */
+  public static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(parent(to));
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

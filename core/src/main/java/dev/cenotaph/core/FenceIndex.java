@@ -1,0 +1,79 @@
+package dev.cenotaph.core;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * Finds the positions that may hold a subject's fences. One thread adds; any may look.
+ *
+ * <p>An entry is eight bytes: 32 bits of the id's hash and the position. Eight more bits of hash
+ * choose among 256 tables, which grow one at a time so that no pause is long. Ids can share a hash,
+ * so the caller reads the fence itself before it believes a match.
+ */
+final class FenceIndex {
+  static final long MAX_POSITION = 0xffff_ffffL;
+
+  private static final int TABLES = 256;
+  private static final long[] NO_POSITIONS = {};
+
+  private final AtomicReferenceArray<AtomicLongArray> tables = new AtomicReferenceArray<>(TABLES);
+  private final int[] sizes = new int[TABLES];
+
+  FenceIndex() {
+    AtomicLongArray empty = new AtomicLongArray(1);
+    for (int i = 0; i < TABLES; i++) {
+      tables.set(i, empty);
+    }
+  }
+
+  void add(String subject, long position) {
+    long hash = hash(subject);
+    int which = (int) hash & (TABLES - 1);
+    AtomicLongArray table = tables.get(which);
+    if (++sizes[which] * 4L > table.length() * 3L) {
+      AtomicLongArray larger = new AtomicLongArray(table.length() * 2);
+      for (int i = 0; i < table.length(); i++) {
+        if (table.getPlain(i) != 0) {
+          insert(larger, table.getPlain(i));
+        }
+      }
+      table = larger;
+      tables.set(which, larger);
+    }
+    insert(table, (hash & ~MAX_POSITION) | position);
+  }
+
+  /** The candidate positions, ascending. */
+  long[] candidates(String subject) {
+    long hash = hash(subject);
+    AtomicLongArray table = tables.get((int) hash & (TABLES - 1));
+    int mask = table.length() - 1;
+    long[] found = NO_POSITIONS;
+    long entry;
+    for (int i = (int) (hash >>> 32) & mask; (entry = table.get(i)) != 0; i = (i + 1) & mask) {
+      if ((entry ^ hash) >>> 32 == 0) {
+        found = Arrays.copyOf(found, found.length + 1);
+        found[found.length - 1] = entry & MAX_POSITION;
+      }
+    }
+    Arrays.sort(found);
+    return found;
+  }
+
+  private static void insert(AtomicLongArray table, long entry) {
+    int mask = table.length() - 1;
+    int i = (int) (entry >>> 32) & mask;
+    while (table.getPlain(i) != 0) {
+      i = (i + 1) & mask;
+    }
+    table.setRelease(i, entry);
+  }
+
+  private static long hash(String subject) {
+    return Hashing.farmHashFingerprint64().hashBytes(subject.getBytes(ISO_8859_1)).asLong();
+  }
+}

@@ -1,0 +1,175 @@
+package dev.cenotaph.core;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/**
+ * Every erasure and reopening, in order and hash-linked, on disk with an exact index in memory. The
+ * authority holds the original and each store node a copy.
+ *
+ * <p>One thread appends; any may read. An entry can be looked up by subject no later than {@link
+ * #position} shows it. Looking up a subject that was never erased touches no file.
+ */
+public final class FenceLog implements AutoCloseable {
+  private final Disk disk;
+  private final byte[] origin;
+  private final FenceIndex index = new FenceIndex();
+  private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
+  private long indexed;
+  private int syncedSegments;
+  private volatile LogHead head;
+
+  /** Opens the log, without any tail that a crash left torn. */
+  public FenceLog(Disk disk, String clusterId) {
+    this(disk, clusterId, Long.MAX_VALUE);
+  }
+
+  /** Opens the log and cuts it back to at most {@code limit} entries. */
+  public FenceLog(Disk disk, String clusterId, long limit) {
+    this.disk = disk;
+    origin = Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asBytes();
+    do {
+      openSegment((int) Math.min(FenceSegment.CAPACITY, limit - indexed));
+    } while (last().count() == FenceSegment.CAPACITY);
+    head = head(indexed, last().hash());
+  }
+
+  /** The number of entries, which is the position of the last. */
+  public long position() {
+    return head.getPosition();
+  }
+
+  public LogHead head() {
+    return head;
+  }
+
+  /** The head as it was when the log ended at {@code position}. */
+  public LogHead headAt(long position) {
+    LogHead now = head;
+    checkArgument(position <= now.getPosition(), "The log ends before %s", position);
+    if (position == now.getPosition()) {
+      return now;
+    }
+    return head(position, position == 0 ? origin : segment(position).hashThrough(slot(position)));
+  }
+
+  /** The head that appending these fences would give. Only for the appending thread. */
+  public LogHead headAfter(List<Fence> fences) {
+    byte[] hash = last().hash();
+    for (Fence fence : fences) {
+      hash = FenceCodec.chain(hash, fence);
+    }
+    return head(position() + fences.size(), hash);
+  }
+
+  /** The subject's current generation. */
+  public long generation(String subject) {
+    long[] candidates = index.candidates(subject);
+    for (int i = candidates.length - 1; i >= 0; i--) {
+      Fence fence = get(candidates[i]);
+      if (fence.getSubject().equals(subject)) {
+        return fence.getGeneration();
+      }
+    }
+    return Generations.FIRST;
+  }
+
+  /** The positions of the subject's fences, oldest first. The one at index i has generation i+2. */
+  public long[] history(String subject) {
+    return Arrays.stream(index.candidates(subject))
+        .filter(position -> get(position).getSubject().equals(subject))
+        .toArray();
+  }
+
+  public Fence get(long position) {
+    return segment(position).read(slot(position), 1).get(0);
+  }
+
+  /** The entries from first to last, both included. */
+  public List<Fence> read(long first, long last) {
+    List<Fence> fences = new ArrayList<>();
+    for (long next = first; next <= last; next = first + fences.size()) {
+      int count = (int) Math.min(last - next + 1, FenceSegment.CAPACITY - slot(next));
+      fences.addAll(segment(next).read(slot(next), count));
+    }
+    return fences;
+  }
+
+  /** Appends without syncing. Each fence must raise its subject's generation by one. */
+  public void append(List<Fence> fences) {
+    checkState(indexed + fences.size() <= FenceIndex.MAX_POSITION, "The fence log is full");
+    for (int done = 0; done < fences.size(); ) {
+      int count = Math.min(fences.size() - done, FenceSegment.CAPACITY - last().count());
+      List<Fence> part = fences.subList(done, done + count);
+      last().append(part);
+      for (Fence fence : part) {
+        checkState(
+            fence.getGeneration() == generation(fence.getSubject()) + 1,
+            "The fence at %s does not follow its subject's last",
+            indexed + 1);
+        index.add(fence.getSubject(), ++indexed);
+      }
+      if (last().count() == FenceSegment.CAPACITY) {
+        openSegment(0);
+      }
+      done += count;
+    }
+    head = head(indexed, last().hash());
+  }
+
+  /** Makes every entry appended so far durable. Any thread may call it. */
+  public synchronized void sync() {
+    int count = segments.size();
+    segments.stream().limit(count).skip(syncedSegments).forEach(segment -> segment.file().sync());
+    syncedSegments = count - 1;
+  }
+
+  /** The log's file names, in order. All but the last will never change again. */
+  public List<String> fileNames() {
+    return IntStream.range(0, segments.size()).mapToObj(FenceLog::fileName).toList();
+  }
+
+  @Override
+  public void close() {
+    segments.forEach(segment -> segment.file().close());
+  }
+
+  private void openSegment(int limit) {
+    byte[] hash = segments.isEmpty() ? origin : last().hash();
+    Disk.File file = disk.open(fileName(segments.size()));
+    segments.add(
+        new FenceSegment(file, hash, limit, fence -> index.add(fence.getSubject(), ++indexed)));
+  }
+
+  private FenceSegment last() {
+    return segments.get(segments.size() - 1);
+  }
+
+  private FenceSegment segment(long position) {
+    return segments.get((int) ((position - 1) / FenceSegment.CAPACITY));
+  }
+
+  private static int slot(long position) {
+    return (int) ((position - 1) % FenceSegment.CAPACITY);
+  }
+
+  private static String fileName(int segment) {
+    return "fences-" + segment;
+  }
+
+  private static LogHead head(long position, byte[] hash) {
+    return LogHead.newBuilder().setPosition(position).setHash(ByteString.copyFrom(hash)).build();
+  }
+}

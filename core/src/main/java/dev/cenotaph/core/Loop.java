@@ -1,0 +1,21 @@
+package dev.cenotaph.core;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * One thread of work and its clock. Tasks run one at a time, and those passed to {@link #execute}
+ * in the order given. Protocol code has no other source of threads or time, so that it can be
+ * simulated. A task that throws is a bug, and ends the process.
+ *
+ * <p>A loop does not limit its queue. Whatever feeds it must bound the work that it has in flight.
+ */
+public interface Loop extends Executor {
+  void schedule(Duration delay, Runnable task);
+
+  /** Monotonic time, for pacing and timeouts. */
+  long nanos();
+
+  /** Wall time, for records that people read. Nothing may depend on it being right. */
+  long epochMillis();
+}

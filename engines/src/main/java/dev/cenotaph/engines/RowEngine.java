@@ -1,0 +1,50 @@
+package dev.cenotaph.engines;
+
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The storage of a built-in store. The write log and the sweep journal make changes durable, so an
+ * engine syncs only when asked to.
+ *
+ * <p>After a crash an engine opens with everything up to its last {@link #flush}, and any part of
+ * what followed. The sweeps since that flush began are then run again, and after them the changes,
+ * less those of erased subjects. That must give the same rows as if there had been no crash, even
+ * where a repeated sweep removes a later row that the engine had kept.
+ *
+ * <p>{@link #apply} and {@link #sweep} are called on the engine loop. Every other method may be
+ * called from any thread at the same time, sees all that finished before it began, and should not
+ * hold up that loop. An empty cursor starts a listing, and one that is malformed is an {@link
+ * IllegalArgumentException}.
+ */
+public interface RowEngine extends Closeable {
+  void apply(List<Change> changes) throws IOException;
+
+  /** See {@link dev.cenotaph.participant.Engine#sweep}. */
+  long[] sweep(List<Target> targets, int limit) throws IOException;
+
+  /** Makes every change and sweep so far durable. */
+  void flush() throws IOException;
+
+  /**
+   * Fills a new folder, durably, with a copy that opens as if the engine had flushed and then
+   * crashed. It may share files that never change with the original, as hard links.
+   */
+  void snapshot(Path folder) throws IOException;
+
+  Verifier verifier();
+
+  /** The subject's newest row with this key. */
+  Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException;
+
+  Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException;
+
+  /** Every subject's rows. */
+  Page scan(String cursor, int limit, ReadFilter filter) throws IOException;
+}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.cenotaph</groupId>
+    <artifactId>cenotaph</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>cenotaph-participant</artifactId>
+  <description>The gate and the saga: what a store embeds to keep the promises</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,32 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Positions;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What the saga needs of a store, apart from its {@link Verifier}.
+ *
+ * <p>Every call is made on the engine loop, one at a time, and may block. A target is worked out
+ * from the fences just before the call. So that a late sweep cannot hit a reopened subject's new
+ * rows, the store either applies its writes on that same loop, or checks the fence again inside the
+ * transaction that deletes.
+ */
+public interface Engine {
+  /**
+   * Removes the targets' rows, wherever they are kept, stopping at about {@code limit} rows for
+   * each. It is repeated freely, after failures and crashes too, and need not be durable yet.
+   *
+   * @return the rows removed for each target; fewer than {@code limit} claims that none is left
+   */
+  long[] sweep(List<Target> targets, int limit) throws IOException;
+
+  /**
+   * Makes every sweep so far durable, and saves the progress in the same durable unit as the rows,
+   * so that no crash or restore can bring back a row and keep the progress that covers it.
+   */
+  void commit(Positions progress) throws IOException;
+
+  /** The progress that belongs to the rows now present; none for a new store. */
+  Positions progress() throws IOException;
+}

@@ -1,0 +1,16 @@
+package dev.cenotaph.participant;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The independent check of a store. It reads the stored records beneath any read filter, and takes
+ * nothing from the sweeper: no result, cursor or flag. An index may tell it where to look.
+ *
+ * <p>Calls come from several threads, alongside writes and sweeps, and may block. Each sees every
+ * write and sweep that finished before it began.
+ */
+public interface Verifier {
+  /** Counts each target's rows. */
+  long[] count(List<Target> targets) throws IOException;
+}

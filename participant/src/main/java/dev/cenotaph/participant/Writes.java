@@ -1,0 +1,34 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.protocol.v1.Refused;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * A batch of writes, and the store's side of judging them. Each write meets exactly one of {@link
+ * #admit}, {@link #refuse} and {@link #turnAway}. They may be called on any thread, and must not
+ * block or throw.
+ */
+public interface Writes<W extends Claim> {
+  List<W> writes();
+
+  /** The memory that the batch holds until it is settled. */
+  long bytes();
+
+  /**
+   * Stores the writes that passed. Called at most once, never with none, on the gate's loop, and in
+   * the order in which batches were submitted.
+   *
+   * @param fencePosition how far the fence log went when they were judged; a log keeps it for
+   *     {@link Gate#replay}
+   * @return a stage that ends, well or badly, only when none of the writes can still land in the
+   *     engine. Sweeps wait for it.
+   */
+  CompletionStage<?> admit(List<W> admitted, long fencePosition);
+
+  /** Answers a refused write. Its audit event is already durable. */
+  void refuse(W write, Refused refused);
+
+  /** Answers writes that leave no trace, because the node is overloaded. */
+  void turnAway(List<W> writes, String why);
+}

@@ -1,0 +1,55 @@
+package dev.cenotaph.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for subject ids and row keys. */
+public final class Ids {
+  public static final int MAX_LENGTH = 128;
+
+  private Ids() {}
+
+  /** Says what is wrong with an id or key, as the end of a sentence, or null if it is valid. */
+  public static @Nullable String flaw(String id) {
+    if (id.isEmpty() || id.length() > MAX_LENGTH) {
+      return "must have 1 to " + MAX_LENGTH + " characters, not " + id.length();
+    }
+    for (int i = 0; i < id.length(); i++) {
+      char c = id.charAt(i);
+      if (c <= ' ' || c > '~') {
+        return "must be printable ASCII with no space, but character %d is U+%04X"
+            .formatted(i + 1, id.codePointAt(i));
+      }
+    }
+    return null;
+  }
+
+  /** Returns a valid subject id, or throws {@link IllegalArgumentException} naming the cause. */
+  public static String subject(String subject) {
+    return check("A subject id ", subject);
+  }
+
+  /** Returns a valid row key, or throws {@link IllegalArgumentException} naming the cause. */
+  public static String key(String key) {
+    return check("A row key ", key);
+  }
+
+  /** The shard that owns a subject: the CRC-32 of its id, modulo the number of shards. */
+  public static int shard(String subject, int shards) {
+    if (shards == 1) {
+      return 0;
+    }
+    CRC32 crc = new CRC32();
+    crc.update(subject.getBytes(StandardCharsets.ISO_8859_1));
+    return (int) (crc.getValue() % shards);
+  }
+
+  private static String check(String what, String id) {
+    String flaw = flaw(id);
+    if (flaw != null) {
+      throw new IllegalArgumentException(what + flaw);
+    }
+    return id;
+  }
+}

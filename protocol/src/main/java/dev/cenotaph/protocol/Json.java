@@ -1,0 +1,79 @@
+package dev.cenotaph.protocol;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+
+/** JSON as every file and API here has it: snake_case names, and no unknown or repeated field. */
+public final class Json {
+  public static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .build();
+
+  private Json() {}
+
+  /** Reads a file, or throws {@link IllegalArgumentException} naming the file and the cause. */
+  public static <T> T read(Path file, Class<T> type) {
+    try {
+      return parse(Files.readAllBytes(file), type);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException(file + ": no such file", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Parses a document, or throws {@link IllegalArgumentException} naming the cause. */
+  public static <T> T parse(byte[] json, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(json, type);
+      if (value == null) {
+        throw new IllegalArgumentException("expected a JSON object, not null");
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(explain(e), e);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private static String explain(JsonProcessingException e) {
+    if (!(e instanceof JsonMappingException mapping)) {
+      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+      return "malformed JSON at line " + line + ": " + e.getOriginalMessage();
+    }
+    String field =
+        mapping.getPath().stream()
+            .map(at -> at.getFieldName() == null ? "" + at.getIndex() : at.getFieldName())
+            .collect(Collectors.joining("."));
+    if (e instanceof UnrecognizedPropertyException unknown) {
+      return "unknown field \"%s\"; the fields there are %s"
+          .formatted(field, unknown.getKnownPropertyIds());
+    }
+    String cause =
+        e.getCause() instanceof IllegalArgumentException invalid
+            ? invalid.getMessage()
+            : e.getOriginalMessage();
+    return field.isEmpty() ? String.valueOf(cause) : "field \"" + field + "\": " + cause;
+  }
+}

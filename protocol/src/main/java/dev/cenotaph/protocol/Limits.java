@@ -1,0 +1,14 @@
+package dev.cenotaph.protocol;
+
+/** The sizes that clients and servers agree on. */
+public final class Limits {
+  /** The largest value outside a blob store, and the largest that travels inside one message. */
+  public static final int VALUE_BYTES = 1 << 20;
+
+  public static final int BLOB_BYTES = 64 << 20;
+  public static final int MESSAGE_BYTES = 16 << 20;
+  public static final int PAGE_ROWS = 1000;
+  public static final int SUBJECTS_PER_CALL = 10_000;
+
+  private Limits() {}
+}

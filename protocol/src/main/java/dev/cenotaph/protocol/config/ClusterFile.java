@@ -1,0 +1,38 @@
+package dev.cenotaph.protocol.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.protocol.Json;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code cluster.json}: all that a client or an operator needs to reach a cluster.
+ *
+ * @param caPem the certificate that signed the nodes' own, or null for a cluster on loopback
+ */
+public record ClusterFile(
+    int format,
+    String clusterId,
+    List<StoreSpec> stores,
+    List<NodeSpec> nodes,
+    Tokens tokens,
+    @Nullable String caPem) {
+  public static final int FORMAT = 1;
+
+  /** The tokens that the cluster was created with. */
+  public record Tokens(String operator, String auditor, String writer) {}
+
+  public ClusterFile {
+    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+  }
+
+  public static ClusterFile read(Path file) {
+    return Json.read(file, ClusterFile.class);
+  }
+
+  public ClusterMap map() {
+    return new ClusterMap(clusterId, stores, nodes);
+  }
+}

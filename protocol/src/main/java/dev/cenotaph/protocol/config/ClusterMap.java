@@ -1,0 +1,28 @@
+package dev.cenotaph.protocol.config;
+
+import java.util.List;
+
+/** The stores and nodes of a cluster. It holds no secret. Nodes are listed in shard order. */
+public record ClusterMap(String id, List<StoreSpec> stores, List<NodeSpec> nodes) {
+  public List<NodeSpec> authority() {
+    return nodes.stream().filter(node -> node.store() == null).toList();
+  }
+
+  public List<NodeSpec> nodesOf(String store) {
+    return nodes.stream().filter(node -> store.equals(node.store())).toList();
+  }
+
+  public StoreSpec store(String name) {
+    return stores.stream()
+        .filter(store -> store.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("No store is named " + name));
+  }
+
+  public NodeSpec node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("No node is named " + name));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.cenotaph.protocol.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.protocol.Json;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code node.json}: all that one node's process is given.
+ *
+ * @param bind the address to listen on, with the ports of the node's own {@link NodeSpec}
+ * @param token what the node presents to other nodes
+ * @param grants the tokens that the node accepts
+ * @param tls null only on loopback
+ * @param folders null on an authority node, which keeps everything in its data folder
+ */
+public record NodeConfig(
+    int format,
+    String name,
+    ClusterMap cluster,
+    String bind,
+    String token,
+    List<Grant> grants,
+    @Nullable Tls tls,
+    @Nullable Folders folders) {
+  public static final int FORMAT = 1;
+
+  /** What a store node keeps apart from its data folder, so that a restore leaves it alone. */
+  public record Folders(String log, String backups, String auditSpool) {}
+
+  public NodeConfig {
+    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+  }
+
+  public static NodeConfig read(Path file) {
+    return Json.read(file, NodeConfig.class);
+  }
+
+  public NodeSpec self() {
+    return cluster.node(name);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cenotaph.protocol.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One store. Its nodes are named {@code NAME-0}, {@code NAME-1} and so on, one for each shard.
+ *
+ * @param primary the store that this one replicates, if it is a replica
+ */
+public record StoreSpec(String name, StoreKind kind, int shards, @Nullable String primary) {
+  public StoreSpec {
+    checkArgument(
+        name != null && name.matches("[a-z][a-z0-9-]{0,47}") && !name.equals("authority"),
+        "a store's name is up to 48 lower-case letters, digits and hyphens, and not"
+            + " \"authority\": %s",
+        name);
+    checkArgument(kind != null, "store %s needs a kind", name);
+    checkArgument(shards >= 1, "store %s needs at least one shard", name);
+  }
+
+  public String nodeName(int shard) {
+    return name + "-" + shard;
+  }
+}

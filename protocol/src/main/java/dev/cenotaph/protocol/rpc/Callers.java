@@ -1,0 +1,69 @@
+package dev.cenotaph.protocol.rpc;
+
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.Role;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/** Identifies the caller of every gRPC call, and turns away those without a known token. */
+public final class Callers implements ServerInterceptor {
+  static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Context.Key<Grant> CALLER = Context.key("caller");
+
+  private final Grants grants;
+
+  Callers(Grants grants) {
+    this.grants = grants;
+  }
+
+  /**
+   * The caller of the call being served. Throws PERMISSION_DENIED, which ends the call with that
+   * status, unless it has one of the roles.
+   */
+  public static Grant require(Role... roles) {
+    Grant caller = CALLER.get();
+    if (caller == null || !Set.of(roles).contains(caller.role())) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("This call needs a token with one of the roles " + List.of(roles))
+          .asRuntimeException();
+    }
+    return caller;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Grant caller = grants.authenticate(headers.get(AUTHORIZATION)).orElse(null);
+    if (caller == null || (caller.role() == Role.NODE && !certified(call, caller))) {
+      call.close(
+          Status.UNAUTHENTICATED.withDescription(
+              caller == null
+                  ? "Send a valid bearer token"
+                  : "A node's token needs that node's certificate"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
+  }
+
+  private static boolean certified(ServerCall<?, ?> call, Grant node) {
+    SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+    try {
+      return session == null || session.getPeerPrincipal().getName().equals("CN=" + node.name());
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.cenotaph.protocol.rpc;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.net.HostAndPort;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Tls;
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens gRPC channels that carry a token. Callbacks run on the network thread, and must not block.
+ *
+ * <p>gRPC waits up to two minutes between attempts to reconnect, so a caller that retries should
+ * call {@link ManagedChannel#resetConnectBackoff} first.
+ */
+public final class Channels {
+  static final int KEEPALIVE_S = 10;
+  static final int WINDOW_BYTES = 4 << 20;
+
+  private Channels() {}
+
+  /** A channel for an app or an operator. Without {@code caPem} it is plain text. */
+  public static ManagedChannel client(String address, String token, @Nullable String caPem) {
+    return open(address, token, caPem, null);
+  }
+
+  /** A channel from one node to another, with mutual TLS if the cluster has TLS. */
+  public static ManagedChannel peer(NodeConfig from, String address) {
+    Tls tls = from.tls();
+    return open(address, from.token(), tls == null ? null : tls.caPem(), tls);
+  }
+
+  private static ManagedChannel open(
+      String address, String token, @Nullable String caPem, @Nullable Tls own) {
+    HostAndPort target = HostAndPort.fromString(address);
+    Metadata headers = new Metadata();
+    headers.put(Callers.AUTHORIZATION, "Bearer " + token);
+    return NettyChannelBuilder.forAddress(
+            target.getHost(), target.getPort(), credentials(caPem, own))
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .directExecutor()
+        .disableRetry()
+        .proxyDetector(any -> null)
+        .flowControlWindow(WINDOW_BYTES)
+        .maxInboundMessageSize(Limits.MESSAGE_BYTES)
+        .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS)
+        .build();
+  }
+
+  private static ChannelCredentials credentials(@Nullable String caPem, @Nullable Tls own) {
+    if (caPem == null) {
+      return InsecureChannelCredentials.create();
+    }
+    try {
+      TlsChannelCredentials.Builder tls =
+          TlsChannelCredentials.newBuilder().trustManager(pem(caPem));
+      if (own != null) {
+        tls.keyManager(pem(own.certificatePem()), pem(own.keyPem()));
+      }
+      return tls.build();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Cannot read the TLS material", e);
+    }
+  }
+
+  static InputStream pem(String text) {
+    return new ByteArrayInputStream(text.getBytes(US_ASCII));
+  }
+}
