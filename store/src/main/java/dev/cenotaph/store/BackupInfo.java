@@ -1,0 +1,9 @@
+package dev.cenotaph.store;
+
+/**
+ * One backup.
+ *
+ * @param path its folder on the node's host
+ * @param offset it holds every log record up to this one
+ */
+public record BackupInfo(String path, long offset, long takenAtMs) {}

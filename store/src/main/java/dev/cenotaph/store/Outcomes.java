@@ -1,0 +1,20 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import java.util.List;
+
+/**
+ * Hears what became of submitted writes. Each write meets exactly one of these methods. They are
+ * called on any thread, the submitter's included, and must not block or throw.
+ */
+public interface Outcomes {
+  /** The writes are durable. They come in the order submitted. */
+  void accepted(List<Write> writes);
+
+  /** The gate refused the write, and its audit event is durable. */
+  void refused(Write write, Refused refused);
+
+  /** The writes were never judged, and left no trace. */
+  void turnedAway(List<Write> writes, TurnedAway why);
+}

@@ -1,0 +1,62 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One store node, as its APIs see it. Any thread may call, and no call blocks unless it says so.
+ * Futures and callbacks complete on the node's own threads, so what follows them must not block.
+ *
+ * <p>Work that the node cannot do just now fails with {@link
+ * dev.cenotaph.participant.GateClosedException}. A call that makes no sense for this store, or has
+ * a bad argument, fails with {@link IllegalArgumentException}.
+ */
+public interface Store {
+  StoreSpec spec();
+
+  /**
+   * Checks ids, shard and size, passes the gate, and logs. Accepted writes apply in the order
+   * submitted. The list must not change afterwards.
+   */
+  void write(List<Write> writes, Outcomes outcomes);
+
+  /** Starts staging a value that may be too large for memory. */
+  Upload upload();
+
+  /** Runs a query on a worker thread, behind the gate and after every acknowledged write. */
+  <T> CompletableFuture<T> read(Query<T> query);
+
+  /** A read of the engine, which may block. */
+  interface Query<T> {
+    T run(RowEngine engine, ReadFilter filter) throws IOException;
+  }
+
+  /** The subject's rows of any generation, from the verifier. */
+  CompletableFuture<Long> count(String subject);
+
+  /**
+   * Hands out a queue's jobs, waiting up to {@code wait} if there is none. Cancelling the future
+   * ends the wait.
+   */
+  CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait);
+
+  /** Finishes jobs durably. An id that is no longer in the queue is not an error. */
+  CompletableFuture<Void> ack(List<Long> jobIds);
+
+  /** Takes a backup while the node serves. */
+  CompletableFuture<BackupInfo> backup();
+
+  /**
+   * Lets a primary whose log is lost serve again from what it still has. Fails with {@link
+   * IllegalStateException} if the node is not waiting for that decision.
+   */
+  CompletableFuture<Void> acceptLoss();
+
+  StoreStatus status();
+}

@@ -1,0 +1,23 @@
+package dev.cenotaph.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a store node stands. Counts are since the process started.
+ *
+ * @param notServing why the node does not serve, or null if it does
+ * @param durableOffset the end of the log; on a replica, of the primary's log as last heard
+ * @param appliedOffset how much of the log the engine holds
+ * @param logStartOffset the first offset that a primary's log still covers
+ * @param replicaLagMs on a replica, how long it has known of a record without having applied it
+ * @param replayedRecords log records that passed the gate on replay, and were applied
+ * @param replayRefusedRecords log records that the gate refused on replay
+ */
+public record StoreStatus(
+    @Nullable String notServing,
+    long durableOffset,
+    long appliedOffset,
+    long logStartOffset,
+    long replicaLagMs,
+    long replayedRecords,
+    long replayRefusedRecords) {}
