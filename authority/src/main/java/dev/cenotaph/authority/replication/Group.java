@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
  * that cannot be completed within a few seconds fails.
  */
 public interface Group {
+  /** The largest command, and the largest answer. */
+  int COMMAND_BYTES = 12 << 20;
+
   /**
    * Commits a command through whichever member leads, and gives the machine's answer. After a
    * failure the command may still be applied, even more than once.
