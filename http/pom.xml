@@ -7,13 +7,27 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>cenotaph-http</artifactId>
-  <description>What every node's HTTP API shares: tokens, errors, readiness and metrics</description>
+  <description>What every node's process shares: start-up, logging, and HTTP with tokens, errors and metrics</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-util</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.javalin</groupId>

@@ -1,0 +1,74 @@
+package dev.cenotaph.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Tls;
+import io.grpc.util.CertificateUtils;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** Sets up the socket that a node's HTTP API listens on. */
+final class Connectors {
+  private static final int ACCEPT_BACKLOG = 1024;
+
+  /** Jetty's path checks guard servers of files. Here a path only ever carries ids, as text. */
+  private static final UriCompliance IDS_AS_TEXT =
+      UriCompliance.LEGACY.with(
+          "IDS_AS_TEXT",
+          UriCompliance.Violation.AMBIGUOUS_PATH_PARAMETER,
+          UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS,
+          UriCompliance.Violation.ILLEGAL_PATH_CHARACTERS);
+
+  private Connectors() {}
+
+  static ServerConnector create(NodeConfig config, Server server, HttpConfiguration http) {
+    http.setUriCompliance(IDS_AS_TEXT);
+    // The cache would otherwise hand back an earlier token that differs only in letter case.
+    http.setHeaderCacheCaseSensitive(true);
+    ServerConnector connector =
+        new ServerConnector(
+            server,
+            /* acceptors= */ 0,
+            /* selectors= */ 1,
+            AbstractConnectionFactory.getFactories(
+                config.tls() == null ? null : tls(config.tls()), new HttpConnectionFactory(http)));
+    connector.setHost(config.bind());
+    connector.setPort(port(config));
+    connector.setAcceptQueueSize(ACCEPT_BACKLOG);
+    return connector;
+  }
+
+  static int port(NodeConfig config) {
+    return URI.create(config.self().http()).getPort();
+  }
+
+  private static SslContextFactory.Server tls(Tls tls) {
+    try {
+      KeyStore keys = KeyStore.getInstance(KeyStore.getDefaultType());
+      keys.load(null, null);
+      keys.setKeyEntry(
+          "node",
+          CertificateUtils.getPrivateKey(new ByteArrayInputStream(tls.keyPem().getBytes(US_ASCII))),
+          new char[0],
+          CertificateUtils.getX509Certificates(
+              new ByteArrayInputStream(tls.certificatePem().getBytes(US_ASCII))));
+      SslContextFactory.Server factory = new SslContextFactory.Server();
+      factory.setKeyStore(keys);
+      factory.setKeyStorePassword("");
+      return factory;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException("cannot read the TLS material: " + e.getMessage(), e);
+    }
+  }
+}

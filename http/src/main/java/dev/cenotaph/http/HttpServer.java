@@ -1,0 +1,110 @@
+package dev.cenotaph.http;
+
+import com.google.common.base.Throwables;
+import dev.cenotaph.protocol.config.Role;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.util.JavalinException;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.util.BlockingArrayQueue;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** A node's HTTP server: its own routes, {@code /readyz} and {@code /metrics}. */
+public final class HttpServer implements AutoCloseable {
+  private static final int MIN_THREADS = 2;
+  private static final int MAX_THREADS = 256;
+  private static final int IDLE_THREAD_MS = 10_000;
+
+  /** Further connections wait in the kernel's backlog, so that the job queue never overflows. */
+  private static final int MAX_CONNECTIONS = 4096;
+
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final Javalin javalin;
+
+  private HttpServer(Javalin javalin) {
+    this.javalin = javalin;
+  }
+
+  /**
+   * Starts listening.
+   *
+   * @param serving whether the node serves just now; asked on any thread, and must not block
+   */
+  public static HttpServer start(Node node, BooleanSupplier serving, Consumer<Routes> api)
+      throws IOException {
+    Javalin javalin =
+        Javalin.create(
+            config -> {
+              tune(config, node);
+              Routes routes = new Routes(config.routes, node.grants());
+              Problems.install(config, routes);
+              config.routes.get("/readyz", context -> readiness(context, node, serving));
+              config.routes.head("/readyz", context -> readiness(context, node, serving));
+              routes.get(
+                  "/metrics",
+                  context -> context.contentType(PROMETHEUS_TEXT).result(node.meters().scrape()),
+                  Role.OPERATOR,
+                  Role.AUDITOR);
+              api.accept(routes);
+            });
+    try {
+      return new HttpServer(javalin.start());
+    } catch (JavalinException e) {
+      throw new IOException(
+          "Cannot listen on %s:%d: %s"
+              .formatted(
+                  node.config().bind(),
+                  Connectors.port(node.config()),
+                  Throwables.getRootCause(e).getMessage()),
+          e);
+    }
+  }
+
+  private static void tune(JavalinConfig config, Node node) {
+    config.startup.showJavalinBanner = false;
+    config.startup.showOldJavalinVersionWarning = false;
+    config.startup.startupWatcherEnabled = false;
+    config.http.prefer405over404 = true;
+    config.http.compressionStrategy = CompressionStrategy.NONE;
+    QueuedThreadPool threads =
+        new QueuedThreadPool(
+            MAX_THREADS,
+            MIN_THREADS,
+            IDLE_THREAD_MS,
+            new BlockingArrayQueue<>(2 * MAX_CONNECTIONS));
+    threads.setName("http");
+    threads.setReservedThreads(1);
+    config.jetty.threadPool = threads;
+    config.jetty.addConnector((server, http) -> Connectors.create(node.config(), server, http));
+    config.jetty.modifyServer(
+        server -> server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server)));
+    config.jetty.modifyServletContextHandler(
+        context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
+  }
+
+  private static void readiness(Context context, Node node, BooleanSupplier serving) {
+    String name = node.config().name();
+    if (!serving.getAsBoolean()) {
+      throw new Problem(503, name + " is not serving");
+    }
+    // The cluster's id lets a caller tell this node from a stranger on the same port.
+    Bodies.write(context, Map.of("node", name, "cluster_id", node.config().cluster().id()));
+  }
+
+  /** The port in use, which the system chose if the node's URL names port 0. */
+  public int port() {
+    return javalin.port();
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+}

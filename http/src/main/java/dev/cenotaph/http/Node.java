@@ -1,0 +1,14 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/** What the parts of one node share: its configuration, the tokens it accepts, and its meters. */
+public record Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
+  public static Node of(NodeConfig config) {
+    return new Node(
+        config, new Grants(config.grants()), new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+  }
+}

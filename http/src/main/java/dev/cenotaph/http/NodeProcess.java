@@ -1,0 +1,55 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+
+/** The {@code main} of a node's process. */
+public final class NodeProcess {
+  private static final int CANNOT_START = 1;
+
+  /** Starts a node's servers, and returns what stops them. */
+  public interface Starter {
+    AutoCloseable start(Node node) throws Exception;
+  }
+
+  private NodeProcess() {}
+
+  /**
+   * Reads the node.json that {@code args} names, locks the node's folders, starts it, and never
+   * returns. SIGTERM closes the node, and an exception that no thread catches halts the process. An
+   * {@link IllegalArgumentException} or an I/O failure at the start is reported in one line.
+   */
+  public static void run(String[] args, Starter starter) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, e) -> Fatal.halt("Thread " + thread.getName() + " failed", e));
+    try {
+      if (args.length != 1) {
+        throw new IllegalArgumentException("give one argument, the path of the node's node.json");
+      }
+      NodeConfig config = NodeConfig.read(Path.of(args[0]));
+      try (NodeLock ignored = NodeLock.acquire(config)) {
+        AutoCloseable running = starter.start(Node.of(config));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));
+        new CountDownLatch(1).await();
+      }
+    } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
+      System.err.println("Cannot start: " + e.getMessage());
+      Runtime.getRuntime().halt(CANNOT_START);
+    } catch (Exception e) {
+      Fatal.halt("Cannot start", e);
+    }
+  }
+
+  private static void stop(AutoCloseable running) {
+    try {
+      running.close();
+    } catch (Exception e) {
+      LoggerFactory.getLogger(NodeProcess.class).warn("Did not stop cleanly", e);
+    }
+  }
+}

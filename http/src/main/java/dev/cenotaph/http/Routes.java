@@ -1,0 +1,90 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.Role;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Registers a node's calls, each with the roles that may make it.
+ *
+ * <p>Paths are Javalin's, such as {@code /v1/subjects/{subject}}, and {@link Context#pathParam}
+ * gives exactly the text that was percent-encoded. A handler may block or use {@link
+ * Context#future}. It fails with a {@link Problem}, or with an {@link IllegalArgumentException} for
+ * a 400. If part of the answer has been sent by then, the connection is cut instead.
+ */
+public final class Routes {
+  private static final String CALLER = Grant.class.getName();
+
+  private final RoutesConfig routes;
+  private final Grants grants;
+
+  Routes(RoutesConfig routes, Grants grants) {
+    this.routes = routes;
+    this.grants = grants;
+  }
+
+  public void get(String path, Handler handler, Role... roles) {
+    add(HandlerType.GET, path, handler, roles);
+  }
+
+  public void post(String path, Handler handler, Role... roles) {
+    add(HandlerType.POST, path, handler, roles);
+  }
+
+  public void put(String path, Handler handler, Role... roles) {
+    add(HandlerType.PUT, path, handler, roles);
+  }
+
+  public void delete(String path, Handler handler, Role... roles) {
+    add(HandlerType.DELETE, path, handler, roles);
+  }
+
+  /** Says how to answer when a handler, or its future, fails with an exception of this type. */
+  public <E extends Exception> void explain(Class<E> type, Function<E, Problem> problem) {
+    routes.exception(type, (e, context) -> Problems.answer(context, problem.apply(e)));
+  }
+
+  /** Who made the call that a handler is serving. */
+  public static Grant caller(Context context) {
+    return Objects.requireNonNull(context.attribute(CALLER));
+  }
+
+  private void add(HandlerType method, String path, Handler handler, Role... roles) {
+    List<Role> allowed = List.of(roles);
+    String names =
+        Arrays.stream(roles)
+            .map(role -> role.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining(" or "));
+    routes.addHttpHandler(
+        method,
+        path,
+        context -> {
+          Grant caller = authenticate(context);
+          if (!allowed.contains(caller.role())) {
+            throw new Problem(403, "This call needs a token with the role " + names);
+          }
+          context.attribute(CALLER, caller);
+          handler.handle(context);
+        });
+  }
+
+  private Grant authenticate(Context context) {
+    Grant caller = grants.authenticate(context.header(Header.AUTHORIZATION)).orElse(null);
+    if (caller == null) {
+      context.header(Header.WWW_AUTHENTICATE, "Bearer");
+      throw new Problem(401, "Send a valid token as \"Authorization: Bearer TOKEN\"");
+    }
+    return caller;
+  }
+}

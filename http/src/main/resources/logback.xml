@@ -1,0 +1,14 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="dev.cenotaph" level="${CENOTAPH_LOG:-INFO}"/>
+  <!-- HttpServer reports Javalin's failures itself, in one line and without the request's path. -->
+  <logger name="io.javalin" level="OFF"/>
+  <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

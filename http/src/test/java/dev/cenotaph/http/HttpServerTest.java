@@ -1,0 +1,226 @@
+package dev.cenotaph.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class HttpServerTest {
+  record Ask(String subject) {}
+
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final AtomicBoolean serving = new AtomicBoolean();
+  private final Node node = node(0);
+  private HttpServer server;
+
+  private static Node node(int port) {
+    NodeSpec self = new NodeSpec("a-0", "a", 0, "http://127.0.0.1:" + port, "", List.of(), "", "");
+    List<Grant> grants =
+        List.of(Grant.of("ann", Role.OPERATOR, "op"), Grant.of("app", Role.WRITER, "wr"));
+    ClusterMap map = new ClusterMap("c", List.of(), List.of(self));
+    return Node.of(new NodeConfig(1, "a-0", map, "127.0.0.1", "", grants, null, null));
+  }
+
+  private static void api(Routes routes) {
+    routes.get(
+        "/s/{subject}/rows/{key}",
+        c -> c.result(Ids.subject(c.pathParam("subject")) + " " + c.pathParam("key")),
+        Role.OPERATOR);
+    routes.get("/me", c -> c.result(Routes.caller(c).name()), Role.OPERATOR);
+    routes.post(
+        "/ask",
+        c -> Bodies.write(c, new Listing<>(List.of(Bodies.read(c, Ask.class)), null)),
+        Role.OPERATOR);
+    routes.put("/small", c -> c.result(Bodies.bytes(c, 4)), Role.OPERATOR);
+    routes.get(
+        "/later",
+        c -> c.future(() -> CompletableFuture.failedFuture(new Problem(409, "no").with("n", 2))),
+        Role.OPERATOR);
+    routes.get(
+        "/broken/{bytes}",
+        c -> {
+          c.outputStream().write(new byte[Integer.parseInt(c.pathParam("bytes"))]);
+          throw new Problem(503, "a store went away");
+        },
+        Role.OPERATOR);
+  }
+
+  @BeforeAll
+  void start() throws IOException {
+    server = HttpServer.start(node, serving::get, HttpServerTest::api);
+  }
+
+  @AfterAll
+  void stop() {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "..%2Fx,../x",
+    "%2E%2E,..",
+    "%2E,.",
+    "a%2Fb%25,a/b%",
+    "a+b,a+b",
+    "a;b,a;b",
+    "..;b,..;b",
+    "a%5Cb,a\\b",
+    "%2F%2F,//",
+    "%252F,%2F",
+    "..%2F..%2F..%2F..%2F..%2Fx,../../../../../x",
+    "a;jsessionid=1,a;jsessionid=1"
+  })
+  void idsArriveAsTheTextTheyEncode(String encoded, String text) throws Exception {
+    assertThat(get("/s/" + encoded + "/rows/" + encoded, "op").body()).isEqualTo(text + " " + text);
+  }
+
+  @Test
+  void everyPrintableCharacterArrives() throws Exception {
+    for (char c = '!'; c <= '~'; c++) {
+      String encoded = URLEncoder.encode("" + c, UTF_8);
+      assertThat(get("/s/" + encoded + "/rows/" + encoded, "op").body()).isEqualTo(c + " " + c);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a%20b,U+0020", "%C3%A9,U+00E9", "a%0Ab,U+000A"})
+  void anInvalidIdNamesTheCause(String encoded, String cause) throws Exception {
+    assertThat(problem(get("/s/" + encoded + "/rows/k", "op"), 400).get("detail").asText())
+        .contains(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/s/a%zz/rows/k", "/s/a%/rows/k", "/s/a%00/rows/k", "/../../x"})
+  void aMalformedPathIsAProblemToo(String path) throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      String request = "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer op\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(" 400 ", Problem.CONTENT_TYPE, "\"status\":400");
+    }
+  }
+
+  @Test
+  void tokensAndRolesAreChecked() throws Exception {
+    assertThat(get("/me", "op").body()).isEqualTo("ann");
+    problem(get("/me", "OP"), 401);
+    problem(get("/me", null), 401);
+    assertThat(get("/me", null).headers().firstValue("WWW-Authenticate")).contains("Bearer");
+    assertThat(problem(get("/me", "wr"), 403).get("detail").asText()).contains("operator");
+  }
+
+  @Test
+  void unknownPathsAndMethodsAreProblems() throws Exception {
+    problem(get("/nowhere", "op"), 404);
+    problem(get("/ask", "op"), 405);
+    assertThat(get("/ask", "op").headers().firstValue("Allow")).contains("POST");
+  }
+
+  @Test
+  void bodiesAreStrictJson() throws Exception {
+    assertThat(post("{\"subject\":\"x\"}").body())
+        .isEqualTo("{\"items\":[{\"subject\":\"x\"}],\"next\":null}");
+    assertThat(problem(post("{\"subjet\":1}"), 400).get("detail").asText()).contains("subjet");
+    problem(post("{"), 400);
+    problem(post(""), 400);
+  }
+
+  @Test
+  void bodiesAreBoundedWithOrWithoutALength() throws Exception {
+    assertThat(send("PUT", "/small", "op", BodyPublishers.ofString("1234")).body()).hasSize(4);
+    problem(send("PUT", "/small", "op", BodyPublishers.ofString("12345")), 413);
+    BodyPublisher chunked =
+        BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(new byte[5]));
+    problem(send("PUT", "/small", "op", chunked), 413);
+  }
+
+  @Test
+  void aFailedFutureKeepsItsProblem() throws Exception {
+    assertThat(problem(get("/later", "op"), 409).get("n").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aFailurePartWayIsNeverAShortAnswer() throws Exception {
+    problem(get("/broken/10", "op"), 503);
+    assertThatThrownBy(() -> get("/broken/200000", "op")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void readinessNeedsNoTokenAndFollowsTheNode() throws Exception {
+    problem(get("/readyz", null), 503);
+    serving.set(true);
+    assertThat(get("/readyz", null).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void metricsAreServedToOperators() throws Exception {
+    node.meters().counter("cenotaph.things").increment();
+    assertThat(get("/metrics", "op").body()).contains("cenotaph_things_total 1");
+    problem(get("/metrics", null), 401);
+  }
+
+  @Test
+  void aPortInUseIsNamed() {
+    assertThatThrownBy(() -> HttpServer.start(node(server.port()), () -> true, routes -> {}))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("Cannot listen on 127.0.0.1:" + server.port());
+  }
+
+  private static JsonNode problem(HttpResponse<String> response, int status) throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    assertThat(response.headers().firstValue("Content-Type")).contains(Problem.CONTENT_TYPE);
+    JsonNode problem = Json.MAPPER.readTree(response.body());
+    assertThat(problem.get("status").asInt()).isEqualTo(status);
+    return problem;
+  }
+
+  private HttpResponse<String> get(String path, String token) throws Exception {
+    return send("GET", path, token, BodyPublishers.noBody());
+  }
+
+  private HttpResponse<String> post(String json) throws Exception {
+    return send("POST", "/ask", "op", BodyPublishers.ofString(json));
+  }
+
+  private HttpResponse<String> send(String method, String path, String token, BodyPublisher body)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+            .method(method, body);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return client.send(request.build(), BodyHandlers.ofString());
+  }
+}
