@@ -1,0 +1,64 @@
+package dev.cenotaph.authority.service;
+
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.protocol.v1.EraseResult;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import dev.cenotaph.protocol.v1.SubjectState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What operators ask of any authority node. An answer reflects everything acknowledged before the
+ * call, and no fence that a majority has yet to apply.
+ *
+ * <p>Any thread may call, and no call blocks. Bad input throws {@link IllegalArgumentException} at
+ * once. A future fails within seconds with {@link UnavailableException} if the outcome is unknown,
+ * or with {@link ConflictException}. Futures complete on the node's own loops, so whatever is
+ * chained on them must not block. {@code by} is the name of the caller's token.
+ */
+public interface Authority {
+  /** Whether this node has caught up, and the configured stores are registered. */
+  boolean ready();
+
+  /**
+   * Erases up to 10,000 subjects, with one result each. A subject that is already tombstoned gives
+   * its present erasure; otherwise a wrong expected generation gives the erasure id 0.
+   */
+  CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by);
+
+  /** A conflict unless the subject's erasure is complete and its generation as expected. */
+  CompletableFuture<SubjectState> reopen(SubjectChange change, String by);
+
+  CompletableFuture<SubjectState> subject(String subject);
+
+  /** A subject's erasures and reopenings, oldest first. */
+  CompletableFuture<List<Act>> history(String subject);
+
+  /** The erasures and reopenings, of all subjects, that follow a position. At most 1,000. */
+  CompletableFuture<List<Act>> acts(long afterPosition, int limit);
+
+  /** Empty if no erasure has the id. */
+  CompletableFuture<Optional<Erasure>> erasure(long id);
+
+  /**
+   * Those of up to 10,000 erasures that are complete, once there is any, or none when the wait is
+   * over. The wait is capped at a minute. An id that is no erasure's is never complete.
+   */
+  CompletableFuture<List<Long>> awaitComplete(List<Long> ids, Duration wait);
+
+  /** Every store ever registered, in that order. */
+  CompletableFuture<List<StoreStatus>> stores();
+
+  /**
+   * Makes a store pending for every open and later erasure. A conflict if the name was retired, or
+   * has another number of shards.
+   */
+  CompletableFuture<Void> register(String store, int shards, String by);
+
+  /** Stops waiting for a store, for good. A conflict if it was never registered. */
+  CompletableFuture<Void> retire(String store, String by);
+}

@@ -1,0 +1,12 @@
+package dev.cenotaph.authority.service;
+
+/** This node cannot answer now. A change may or may not take effect, and asking again is safe. */
+public final class UnavailableException extends RuntimeException {
+  public UnavailableException(String message) {
+    super(message);
+  }
+
+  public UnavailableException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,9 @@
+package dev.cenotaph.authority.state;
+
+/**
+ * One entry of the fence log with its record of intent.
+ *
+ * @param position an erasure's id
+ * @param generation the subject's new generation: even for an erasure, odd for a reopening
+ */
+public record Act(long position, String subject, long generation, String by, long atMs) {}
