@@ -1,0 +1,173 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Refused;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes each refusal durable before it is answered: on a majority of the audit group if that is
+ * quick, and otherwise in the local spool, from which it is shipped later. Gate loop only. The
+ * gate's memory budget bounds what waits here.
+ */
+final class AuditShipper {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditShipper.class);
+  private static final int BATCH_EVENTS = 4096;
+  private static final int BATCHES_IN_FLIGHT = 2;
+
+  /** Long enough to outlast an election. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration AFTER_SPOOL_FAILURE = Duration.ofSeconds(1);
+
+  private record Event(Refusal refusal, Consumer<Refused> recorded, Runnable lost) {}
+
+  private final Loop loop;
+  private final AuthorityLink link;
+  private final AuthorityCalls calls;
+  private final Spool spool;
+  private final Worker spooler;
+  private final RefusalBatch source;
+  private final Deque<Event> toShip = new ArrayDeque<>();
+  private final Deque<Event> toSpool = new ArrayDeque<>();
+  private long sequence;
+  private int inFlight;
+  private boolean unspooling;
+
+  /** {@code source} is an empty batch that names the node, store and boot id. */
+  AuditShipper(
+      AuthorityLink link, AuthorityCalls calls, Spool spool, Worker spooler, RefusalBatch source) {
+    this.link = link;
+    this.calls = calls;
+    this.spool = spool;
+    this.spooler = spooler;
+    this.source = source;
+    loop = spooler.home();
+  }
+
+  /**
+   * Gives a refusal its id and queues it for {@link #flush}. One callback follows: {@code lost} if
+   * the event could be saved nowhere, in which case the write must not be called refused.
+   */
+  void add(Refusal.Builder refusal, Consumer<Refused> recorded, Runnable lost) {
+    refusal.setSequence(++sequence).setAtMs(loop.epochMillis());
+    Deque<Event> queue = refusal.getReason() == Reason.UNVERIFIED ? toSpool : toShip;
+    queue.add(new Event(refusal.build(), recorded, lost));
+  }
+
+  void flush() {
+    while (inFlight < BATCHES_IN_FLIGHT && !toShip.isEmpty()) {
+      new Shipment(take(toShip)).send();
+    }
+    while (!toSpool.isEmpty()) {
+      spool(take(toSpool));
+    }
+  }
+
+  /** Ships whatever the spool holds, one batch at a time. */
+  void unspool() {
+    if (!unspooling && spool.bytes() > 0) {
+      unspooling = true;
+      shipOldest();
+    }
+  }
+
+  private void shipOldest() {
+    spooler.call(
+        spool::oldest,
+        oldest ->
+            oldest.ifPresentOrElse(
+                batch ->
+                    calls.call(
+                        member -> link.record(member, batch),
+                        reply -> spooler.run(spool::shipped, this::shipOldest, this::readFailed)),
+                () -> {
+                  unspooling = false;
+                  unspool();
+                }),
+        this::readFailed);
+  }
+
+  private void readFailed(Exception error) {
+    LOG.error("Cannot ship the audit spool: {}", error.toString());
+    loop.schedule(AFTER_SPOOL_FAILURE, this::shipOldest);
+  }
+
+  private void spool(List<Event> events) {
+    RefusalBatch batch = batch(events);
+    spooler.run(
+        () -> spool.add(batch),
+        () -> {
+          answer(events, true);
+          unspool();
+        },
+        error -> {
+          LOG.error("Cannot write to the audit spool: {}", error.toString());
+          events.forEach(event -> event.lost.run());
+        });
+  }
+
+  private void answer(List<Event> events, boolean pending) {
+    Refused.Builder refused =
+        Refused.newBuilder().setBootId(source.getBootId()).setAuditPending(pending);
+    events.forEach(event -> event.recorded.accept(refused.setRefusal(event.refusal).build()));
+  }
+
+  private RefusalBatch batch(List<Event> events) {
+    return source.toBuilder().addAllRefusals(events.stream().map(Event::refusal).toList()).build();
+  }
+
+  private static List<Event> take(Deque<Event> queue) {
+    List<Event> events = new ArrayList<>();
+    while (events.size() < BATCH_EVENTS && !queue.isEmpty()) {
+      events.add(queue.remove());
+    }
+    return events;
+  }
+
+  private final class Shipment {
+    private List<Event> events;
+
+    Shipment(List<Event> events) {
+      this.events = events;
+    }
+
+    void send() {
+      inFlight++;
+      RefusalBatch batch = batch(events);
+      calls.call(
+          member -> link.record(member, batch),
+          () -> !events.isEmpty(),
+          reply -> {
+            answer(events, false);
+            finish();
+          });
+      loop.schedule(PATIENCE, this::giveUp);
+    }
+
+    /** Those queued behind would only wait as long again, so they go to the spool too. */
+    private void giveUp() {
+      if (!events.isEmpty()) {
+        toSpool.addAll(events);
+        toSpool.addAll(toShip);
+        toShip.clear();
+        finish();
+      }
+    }
+
+    private void finish() {
+      events = List.of();
+      inFlight--;
+      flush();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.RecordReply;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.concurrent.CompletionStage;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * The network between one incarnation and the authority's members, numbered from 0. It is called on
+ * the gate's loop and never blocks. Any message may be lost, late or doubled, and a stage may never
+ * end. Answers may come on any thread.
+ */
+public interface AuthorityLink {
+  int members();
+
+  /** Sets where barrier replies and notices go, with their member. Called before any barrier. */
+  void listen(ObjIntConsumer<BarrierReply> listener);
+
+  void barrier(int member, BarrierRequest request);
+
+  CompletionStage<StartReply> start(int member, StartRequest request);
+
+  CompletionStage<ReceiptReply> confirm(int member, Receipt receipt);
+
+  CompletionStage<LogHead> head(int member);
+
+  CompletionStage<RecordReply> record(int member, RefusalBatch batch);
+}

@@ -1,0 +1,262 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Standing;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
+ *
+ * <p>Barriers go out in numbered rounds. A member has <em>cleared</em> a round once it has answered
+ * that round or a later one, and the node holds every fence that the member had then applied. A
+ * round has <em>passed</em> once a majority has cleared it. An erasure is acknowledged only when a
+ * majority has applied it, and two majorities overlap, so a passed round has brought in every
+ * erasure acknowledged before it was sent. Time decides only when to ask again.
+ */
+final class Barrier {
+  private static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A member with this many rounds unanswered is asked only at the pace of resending. */
+  private static final int WINDOW = 64;
+
+  /** Every member may send a few fences. Only one at a time is asked for many. */
+  private static final int FEW_FENCES = 32;
+
+  private static final int MANY_FENCES = 8192;
+
+  /** What a barrier tells its owner. */
+  interface Listener {
+    /** The round is about to be sent, so it serves whatever has arrived. */
+    void sending();
+
+    /** A round has passed, or fences have arrived, or both. */
+    void advanced();
+
+    void superseded();
+  }
+
+  private static final class Member {
+    long cleared;
+    long answered;
+    long askedAt;
+    boolean contradicts;
+    long applied;
+
+    /** The oldest answer that named fences which the node still lacks. */
+    @Nullable BarrierReply owed;
+  }
+
+  private final Loop loop;
+  private final AuthorityLink link;
+  private final FenceLog fences;
+  private final long intervalNanos;
+  private final Listener listener;
+  private final List<Member> members;
+  private @Nullable Incarnation incarnation;
+  private long sent;
+  private long sentAt;
+  private long passed;
+  private boolean wanted;
+  private boolean timerSet;
+  private int fetchingFrom = -1;
+  private long fetchingRound;
+  private long fetchingAt;
+
+  Barrier(Loop loop, AuthorityLink link, FenceLog fences, Duration interval, Listener listener) {
+    this.loop = loop;
+    this.link = link;
+    this.fences = fences;
+    this.listener = listener;
+    intervalNanos = interval.toNanos();
+    members = Stream.generate(Member::new).limit(link.members()).toList();
+    sentAt = loop.nanos() - intervalNanos;
+  }
+
+  void begin(Incarnation from) {
+    incarnation = from;
+    link.listen((reply, member) -> loop.execute(() -> receive(member, reply)));
+    request();
+  }
+
+  void end() {
+    incarnation = null;
+  }
+
+  /** The first round that can serve a request which has just arrived. */
+  long nextRound() {
+    return sent + 1;
+  }
+
+  long passed() {
+    return passed;
+  }
+
+  /** Sends the next round as soon as the cap on their rate allows. */
+  void request() {
+    wanted = true;
+    pump();
+  }
+
+  /** Replaces lost messages, and looks for fences whose notice was lost. */
+  void tick() {
+    if (loop.nanos() - sentAt >= (passed < sent ? RESEND_NANOS : HEARTBEAT_NANOS)) {
+      request();
+    }
+  }
+
+  /** Whether a majority's last answers showed fences that differ from the node's. */
+  boolean contradicted() {
+    return majority(member -> member.contradicts);
+  }
+
+  /** Whether a majority's last answers fell short of the node's copy, as they may briefly. */
+  boolean ahead() {
+    return majority(member -> member.answered > 0 && member.applied < fences.position());
+  }
+
+  private boolean majority(Predicate<Member> test) {
+    return members.stream().filter(test).count() > members.size() / 2;
+  }
+
+  private void pump() {
+    if (!wanted || timerSet || incarnation == null) {
+      return;
+    }
+    long early = sentAt + intervalNanos - loop.nanos();
+    if (early <= 0) {
+      send(incarnation);
+      return;
+    }
+    timerSet = true;
+    loop.schedule(
+        Duration.ofNanos(early),
+        () -> {
+          timerSet = false;
+          pump();
+        });
+  }
+
+  private void send(Incarnation from) {
+    listener.sending();
+    wanted = false;
+    sent++;
+    sentAt = loop.nanos();
+    BarrierRequest request =
+        BarrierRequest.newBuilder()
+            .setRound(sent)
+            .setFrom(from)
+            .setPosition(fences.position())
+            .setMaxFences(FEW_FENCES)
+            .build();
+    int source = nextSource();
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get(i);
+      if (i == source) {
+        link.barrier(i, request.toBuilder().setMaxFences(MANY_FENCES).build());
+      } else if (sent - member.answered <= WINDOW || sentAt - member.askedAt >= RESEND_NANOS) {
+        link.barrier(i, request);
+      } else {
+        continue;
+      }
+      member.askedAt = sentAt;
+    }
+  }
+
+  /** The member to ask for many fences now, or -1. One that does not answer loses its turn. */
+  private int nextSource() {
+    boolean fetching = fetchingFrom >= 0 && members.get(fetchingFrom).answered < fetchingRound;
+    if (fetching && sentAt - fetchingAt < RESEND_NANOS) {
+      return -1;
+    }
+    int from = fetching ? fetchingFrom + 1 : Math.max(fetchingFrom, 0);
+    for (int i = 0; i < members.size(); i++) {
+      int candidate = (from + i) % members.size();
+      if (members.get(candidate).applied > fences.position()) {
+        fetchingFrom = candidate;
+        fetchingRound = sent;
+        fetchingAt = sentAt;
+        return candidate;
+      }
+    }
+    return -1;
+  }
+
+  private void receive(int number, BarrierReply reply) {
+    if (incarnation == null) {
+      return;
+    }
+    long held = fences.position();
+    if (reply.getRound() == 0) {
+      if (reply.getApplied() > held) {
+        request();
+      }
+      return;
+    }
+    if (reply.getStanding() == Standing.SUPERSEDED) {
+      listener.superseded();
+    }
+    if (reply.getStanding() != Standing.CURRENT) {
+      return;
+    }
+    Member member = members.get(number);
+    member.answered = Math.max(member.answered, reply.getRound());
+    member.contradicts = !absorb(reply);
+    if (member.contradicts) {
+      return;
+    }
+    member.applied = reply.getApplied();
+    if (reply.getApplied() <= fences.position()) {
+      member.cleared = Math.max(member.cleared, reply.getRound());
+    } else {
+      member.owed = member.owed == null ? reply : member.owed;
+      request();
+    }
+    long before = passed;
+    passed = clearedByMajority();
+    if (passed > before || fences.position() > held) {
+      listener.advanced();
+    }
+  }
+
+  /** Appends the reply's new fences. Returns false if its chain is not the node's. */
+  private boolean absorb(BarrierReply reply) {
+    LogHead through = reply.getThrough();
+    long lacking = through.getPosition() - fences.position();
+    if (lacking <= 0) {
+      return fences.headAt(through.getPosition()).equals(through);
+    }
+    int count = reply.getFencesCount();
+    List<Fence> fresh = reply.getFencesList().subList((int) Math.max(0, count - lacking), count);
+    if (!fences.headAfter(fresh).equals(through)) {
+      return false;
+    }
+    fences.append(fresh);
+    return true;
+  }
+
+  private long clearedByMajority() {
+    long[] cleared = new long[members.size()];
+    for (int i = 0; i < cleared.length; i++) {
+      Member member = members.get(i);
+      if (member.owed != null && member.owed.getApplied() <= fences.position()) {
+        member.cleared = Math.max(member.cleared, member.owed.getRound());
+        member.owed = null;
+      }
+      cleared[i] = member.cleared;
+    }
+    Arrays.sort(cleared);
+    return cleared[(cleared.length - 1) / 2];
+  }
+}

@@ -1,0 +1,16 @@
+package dev.cenotaph.participant;
+
+/** Whether a node serves, and if not, why. */
+public enum Condition {
+  /** It waits for its incarnation, its first barrier, or its store to roll forward. */
+  STARTING,
+  /** Its data predates erasures that it must have swept, and it is sweeping them. */
+  QUARANTINED,
+  SERVING,
+  /** The authority's fence log does not continue this node's copy. An operator must act. */
+  DIVERGED,
+  /** Another process has started as this node. This is final. */
+  SUPERSEDED,
+  /** The authority does not list this node's store. */
+  UNREGISTERED
+}

@@ -1,0 +1,63 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.time.Duration;
+
+/**
+ * Notices when the authority has forgotten or changed a fence that this node holds. Gate loop only.
+ *
+ * <p>A node may briefly be ahead of most members, so barrier replies only raise a suspicion. The
+ * verdict comes from a leader-confirmed read begun afterwards.
+ */
+final class DivergenceWatch {
+  private static final long SUSPICION_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Loop loop;
+  private final AuthorityLink link;
+  private final AuthorityCalls calls;
+  private final FenceLog fences;
+  private final Barrier barrier;
+  private long calmAt;
+  private boolean asking;
+  private boolean diverged;
+
+  DivergenceWatch(
+      Loop loop, AuthorityLink link, AuthorityCalls calls, FenceLog fences, Barrier barrier) {
+    this.loop = loop;
+    this.link = link;
+    this.calls = calls;
+    this.fences = fences;
+    this.barrier = barrier;
+    calmAt = loop.nanos();
+  }
+
+  boolean diverged() {
+    return diverged;
+  }
+
+  void tick() {
+    if (asking || !(diverged || barrier.ahead() || barrier.contradicted())) {
+      calmAt = loop.nanos();
+    } else if (loop.nanos() - calmAt >= SUSPICION_NANOS) {
+      asking = true;
+      long held = fences.position();
+      calls.call(
+          link::head,
+          head -> {
+            asking = false;
+            judge(held, head);
+          });
+    }
+  }
+
+  /** Judges a leader-confirmed head that was asked for when the node held {@code held} fences. */
+  void judge(long held, LogHead head) {
+    diverged =
+        head.getPosition() < held
+            || (head.getPosition() <= fences.position()
+                ? !fences.headAt(head.getPosition()).equals(head)
+                : barrier.contradicted());
+  }
+}

@@ -1,0 +1,39 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Remembers what the gate has admitted, so that a sweep can wait for it. Gate loop only. */
+final class Drain {
+  private static final int FIRST_TIDY = 64;
+
+  private record Admitted(long fencePosition, CompletableFuture<?> settled) {}
+
+  private final Loop loop;
+  private final List<Admitted> admitted = new ArrayList<>();
+  private int tidyAt = FIRST_TIDY;
+
+  Drain(Loop loop) {
+    this.loop = loop;
+  }
+
+  void track(long fencePosition, CompletableFuture<?> settled) {
+    admitted.add(new Admitted(fencePosition, settled));
+    if (admitted.size() >= tidyAt) {
+      admitted.removeIf(work -> work.settled.isDone());
+      tidyAt = FIRST_TIDY + 2 * admitted.size();
+    }
+  }
+
+  /** Runs {@code then} once all work admitted without the fence at {@code position} has settled. */
+  void after(long position, Runnable then) {
+    CompletableFuture<?>[] open =
+        admitted.stream()
+            .filter(work -> work.fencePosition < position && !work.settled.isDone())
+            .map(Admitted::settled)
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(open).whenComplete((ignored, error) -> loop.execute(then));
+  }
+}

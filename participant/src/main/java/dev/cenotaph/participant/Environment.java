@@ -1,0 +1,24 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.Loop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside that a participant touches, apart from the engine.
+ *
+ * @param loops makes a new loop with the given name; the participant never closes one
+ * @param engineLoop the loop on which the {@link Engine} is called
+ * @param fenceDisk for the node's copy of the fence log, which it can always fetch again
+ * @param spoolDisk for audit events not yet shipped; a restore must leave it alone
+ */
+public record Environment(
+    Function<String, Loop> loops,
+    Loop engineLoop,
+    Disk fenceDisk,
+    Disk spoolDisk,
+    AuthorityLink link,
+    RandomGenerator random,
+    MeterRegistry metrics) {}

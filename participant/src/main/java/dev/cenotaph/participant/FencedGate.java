@@ -1,0 +1,207 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.GateClosedException.Kind;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The gate's waiting room. It holds each request, within a memory budget, until a barrier sent
+ * after its arrival has passed, and then gives it to {@link Admission}.
+ */
+final class FencedGate implements Gate {
+  /** Roughly what the objects around a write or a read occupy. */
+  private static final long WRITE_OVERHEAD_BYTES = 256;
+
+  private static final long READ_BYTES = 16 << 10;
+
+  /** What the gate needs of the node around it. */
+  interface Node {
+    /** Any thread may ask. */
+    Condition condition();
+
+    /** Any thread may ask. */
+    boolean spoolFull();
+
+    Barrier barrier();
+  }
+
+  private abstract static class Request {
+    long round;
+    long arrivedAt;
+
+    abstract void pass();
+
+    /** The deadline has run out. */
+    abstract void expire();
+  }
+
+  private record Replay(long round, long fencePosition, Runnable pass) {}
+
+  private final Loop loop;
+  private final Settings settings;
+  private final Admission admission;
+  private final Node node;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
+
+  /** Set from the first arrival until the next round goes out, so that the loop wakes once. */
+  private final AtomicBoolean roundRequested = new AtomicBoolean();
+
+  private final Deque<Request> waiting = new ArrayDeque<>();
+  private final Deque<Replay> replays = new ArrayDeque<>();
+
+  FencedGate(Loop loop, Settings settings, Admission admission, Node node) {
+    this.loop = loop;
+    this.settings = settings;
+    this.admission = admission;
+    this.node = node;
+  }
+
+  long heldBytes() {
+    return heldBytes.get();
+  }
+
+  @Override
+  public <W extends Claim> void write(Writes<W> batch) {
+    long bytes = batch.bytes() + WRITE_OVERHEAD_BYTES * batch.writes().size();
+    if (node.spoolFull()) {
+      batch.turnAway(batch.writes(), "The node's audit spool is full");
+    } else if (!reserve(bytes)) {
+      batch.turnAway(batch.writes(), "The node has too many requests waiting");
+    } else {
+      arrive(bytes, () -> admission.write(batch), () -> admission.refuseUnverified(batch));
+    }
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
+    Condition condition = node.condition();
+    if (condition != Condition.SERVING && condition != Condition.STARTING) {
+      Kind kind = condition == Condition.QUARANTINED ? Kind.QUARANTINED : Kind.UNVERIFIED;
+      return closed(kind, "The node does not serve: it is " + condition);
+    }
+    if (!reserve(READ_BYTES)) {
+      return closed(Kind.OVERLOADED, "The node has too many requests waiting");
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    arrive(
+        READ_BYTES,
+        () -> forward(admission.read(work), result),
+        () -> forward(closed(Kind.UNVERIFIED, "The node could not verify its fences"), result));
+    return result;
+  }
+
+  @Override
+  public <W extends Claim> CompletableFuture<Void> replay(
+      List<W> records, long fencePosition, Function<List<W>, CompletionStage<?>> apply) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Runnable pass = () -> forward(admission.replay(records, apply).thenRun(() -> {}), result);
+    loop.execute(
+        () -> {
+          replays.add(new Replay(node.barrier().nextRound(), fencePosition, pass));
+          node.barrier().request();
+        });
+    return result;
+  }
+
+  /** Assigns all that has arrived to the round that is about to be sent. */
+  void roundStarting() {
+    roundRequested.set(false);
+    collect();
+  }
+
+  /** Lets through whatever the barrier and the node's condition now allow. */
+  void release() {
+    long passed = node.barrier().passed();
+    Condition condition = node.condition();
+    while (condition == Condition.SERVING && !waiting.isEmpty() && waiting.peek().round <= passed) {
+      waiting.remove().pass();
+    }
+    // A primary may have seen a reopening before a majority had. Without that fence, its replica
+    // would drop the subject's new rows.
+    while (condition != Condition.DIVERGED
+        && !replays.isEmpty()
+        && replays.peek().round <= passed
+        && replays.peek().fencePosition <= admission.position()) {
+      replays.remove().pass.run();
+    }
+    admission.flush();
+  }
+
+  void expireOverdue() {
+    collect();
+    long cutoff = loop.nanos() - settings.deadline().toNanos();
+    while (!waiting.isEmpty() && waiting.peek().arrivedAt - cutoff <= 0) {
+      waiting.remove().expire();
+    }
+    admission.flush();
+  }
+
+  private void collect() {
+    for (Request request; (request = arrivals.poll()) != null; ) {
+      request.round = node.barrier().nextRound();
+      waiting.add(request);
+    }
+  }
+
+  /** An idle gate takes a request of any size. */
+  private boolean reserve(long bytes) {
+    long before = heldBytes.getAndAdd(bytes);
+    if (before > 0 && before + bytes > settings.memoryBytes()) {
+      heldBytes.addAndGet(-bytes);
+      return false;
+    }
+    return true;
+  }
+
+  private void arrive(
+      long bytes, Supplier<CompletableFuture<?>> pass, Supplier<CompletableFuture<?>> expire) {
+    Request request =
+        new Request() {
+          @Override
+          void pass() {
+            settle(pass.get());
+          }
+
+          @Override
+          void expire() {
+            settle(expire.get());
+          }
+
+          private void settle(CompletableFuture<?> settled) {
+            settled.whenComplete((ignored, error) -> heldBytes.addAndGet(-bytes));
+          }
+        };
+    request.arrivedAt = loop.nanos();
+    arrivals.add(request);
+    if (!roundRequested.get() && roundRequested.compareAndSet(false, true)) {
+      loop.execute(() -> node.barrier().request());
+    }
+  }
+
+  private static <T> CompletableFuture<T> closed(Kind kind, String why) {
+    return CompletableFuture.failedFuture(new GateClosedException(kind, why));
+  }
+
+  private static <T> CompletableFuture<T> forward(
+      CompletableFuture<T> from, CompletableFuture<T> to) {
+    return from.whenComplete(
+        (value, error) -> {
+          if (error == null) {
+            to.complete(value);
+          } else {
+            to.completeExceptionally(error);
+          }
+        });
+  }
+}

@@ -1,0 +1,171 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.HeadRequest;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.ParticipationGrpc;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.RecordReply;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import io.grpc.CallOptions;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link AuthorityLink} over gRPC, with one connection and barrier stream for each member. */
+final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
+  private static final long CALL_DEADLINE_S = 10;
+  private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final List<Member> members;
+  private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
+
+  GrpcAuthorityLink(NodeConfig config) {
+    members =
+        config.cluster().authority().stream()
+            .map(node -> new Member(Channels.peer(config, node.rpc())))
+            .toList();
+  }
+
+  @Override
+  public int members() {
+    return members.size();
+  }
+
+  @Override
+  public void listen(ObjIntConsumer<BarrierReply> newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public void barrier(int member, BarrierRequest request) {
+    members.get(member).send(member, request);
+  }
+
+  @Override
+  public CompletionStage<StartReply> start(int member, StartRequest request) {
+    return members.get(member).call(ParticipationGrpc.getStartMethod(), request);
+  }
+
+  @Override
+  public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
+    return members.get(member).call(ParticipationGrpc.getConfirmMethod(), receipt);
+  }
+
+  @Override
+  public CompletionStage<LogHead> head(int member) {
+    HeadRequest request = HeadRequest.getDefaultInstance();
+    return members.get(member).call(ParticipationGrpc.getHeadMethod(), request);
+  }
+
+  @Override
+  public CompletionStage<RecordReply> record(int member, RefusalBatch batch) {
+    return members.get(member).call(ParticipationGrpc.getRecordMethod(), batch);
+  }
+
+  @Override
+  public void close() {
+    members.forEach(member -> member.channel.shutdownNow());
+  }
+
+  private final class Member {
+    private final ManagedChannel channel;
+    private volatile @Nullable ClientCallStreamObserver<BarrierRequest> stream;
+    private volatile boolean broken = true;
+    private long triedAt = System.nanoTime() - RECONNECT_NANOS;
+
+    Member(ManagedChannel channel) {
+      this.channel = channel;
+    }
+
+    void send(int number, BarrierRequest request) {
+      boolean opened = broken && mayReconnect();
+      if (opened) {
+        broken = false;
+        stream =
+            (ClientCallStreamObserver<BarrierRequest>)
+                ParticipationGrpc.newStub(channel).barrier(new Replies(number));
+      }
+      ClientCallStreamObserver<BarrierRequest> current = stream;
+      // A request that would only queue is dropped; the barrier asks again.
+      if (current != null && !broken && (opened || current.isReady())) {
+        current.onNext(request);
+      }
+    }
+
+    <Q, R> CompletionStage<R> call(MethodDescriptor<Q, R> method, Q request) {
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        mayReconnect();
+      }
+      CompletableFuture<R> answer = new CompletableFuture<>();
+      CallOptions options =
+          CallOptions.DEFAULT.withDeadlineAfter(CALL_DEADLINE_S, TimeUnit.SECONDS);
+      ClientCalls.asyncUnaryCall(
+          channel.newCall(method, options),
+          request,
+          new StreamObserver<R>() {
+            @Override
+            public void onNext(R reply) {
+              answer.complete(reply);
+            }
+
+            @Override
+            public void onError(Throwable error) {
+              answer.completeExceptionally(error);
+            }
+
+            @Override
+            public void onCompleted() {}
+          });
+      return answer;
+    }
+
+    private boolean mayReconnect() {
+      long now = System.nanoTime();
+      if (now - triedAt < RECONNECT_NANOS) {
+        return false;
+      }
+      triedAt = now;
+      channel.resetConnectBackoff();
+      return true;
+    }
+
+    private final class Replies implements StreamObserver<BarrierReply> {
+      private final int number;
+
+      Replies(int number) {
+        this.number = number;
+      }
+
+      @Override
+      public void onNext(BarrierReply reply) {
+        listener.accept(reply, number);
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        broken = true;
+      }
+
+      @Override
+      public void onCompleted() {
+        broken = true;
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.protocol.config.NodeConfig;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** A {@link Participant} on real threads, files and connections, which it owns. */
+public final class LiveParticipant implements AutoCloseable {
+  /**
+   * What a store brings.
+   *
+   * @param engineLoop the loop on which the engine is called; the store closes it afterwards
+   * @param fenceFolder for the node's copy of the fence log
+   * @param spoolFolder for audit events not yet shipped; a restore must leave it alone
+   */
+  public record Store(
+      Engine engine, Verifier verifier, Loop engineLoop, Path fenceFolder, Path spoolFolder) {}
+
+  private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+  private final List<Meter> gauges = new ArrayList<>();
+  private final MeterRegistry metrics;
+  private final GrpcAuthorityLink link;
+  private final Participant participant;
+
+  public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics) {
+    this.metrics = metrics;
+    link = new GrpcAuthorityLink(config);
+    Environment env =
+        new Environment(
+            this::newLoop,
+            store.engineLoop,
+            new FolderDisk(store.fenceFolder),
+            new FolderDisk(store.spoolFolder),
+            link,
+            new SecureRandom(),
+            metrics);
+    participant =
+        Participant.start(Identity.of(config), Settings.DEFAULT, env, store.engine, store.verifier);
+    gauge("cenotaph.node.serving", () -> isIn(Condition.SERVING));
+    gauge("cenotaph.node.quarantined", () -> isIn(Condition.QUARANTINED));
+    gauge("cenotaph.node.diverged", () -> isIn(Condition.DIVERGED));
+    gauge("cenotaph.fences.position", () -> participant.status().fencePosition());
+    gauge("cenotaph.saga.backlog", () -> participant.status().backlog());
+    gauge("cenotaph.saga.exceptions", () -> participant.status().exceptions());
+    gauge("cenotaph.gate.held.bytes", participant::heldBytes);
+    gauge("cenotaph.audit.spool.bytes", participant::spoolBytes);
+  }
+
+  public Participant participant() {
+    return participant;
+  }
+
+  /**
+   * Stops as a crash would: requests still inside the gate get no answer. An engine call already
+   * queued on the engine loop may still run.
+   */
+  @Override
+  public void close() {
+    for (int i = 0; i < loops.size(); i++) {
+      loops.get(i).close();
+    }
+    link.close();
+    participant.closeFiles();
+    gauges.forEach(metrics::remove);
+  }
+
+  private Loop newLoop(String name) {
+    ThreadLoop loop = new ThreadLoop(name);
+    loops.add(loop);
+    return loop;
+  }
+
+  private int isIn(Condition condition) {
+    return participant.condition() == condition ? 1 : 0;
+  }
+
+  private void gauge(String name, Supplier<Number> value) {
+    gauges.add(Gauge.builder(name, value).register(metrics));
+  }
+}

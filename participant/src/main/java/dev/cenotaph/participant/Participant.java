@@ -1,0 +1,266 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One incarnation of a store node: the gate, the saga and the audit trail, around an engine. It
+ * touches the world only through its {@link Environment}; {@link LiveParticipant} gives it the real
+ * one.
+ *
+ * <p>It commits a new incarnation, compares the engine's progress with what the node has confirmed,
+ * fetches the fences that it lacks, and sweeps again whatever a restore brought back. Then, once
+ * the store has called {@link #open}, it serves. A store that replaces its data starts a new one.
+ */
+public final class Participant {
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration WHILE_UNREGISTERED = Duration.ofSeconds(1);
+
+  /** A recent view of the node, for people and metrics. */
+  public record Status(
+      Condition condition, long incarnation, long fencePosition, long backlog, int exceptions) {}
+
+  private final Identity identity;
+  private final Settings settings;
+  private final Environment env;
+  private final Loop loop;
+  private final long bootId;
+  private final FenceLog fences;
+  private final Spool spool;
+  private final AuthorityCalls calls;
+  private final AuditShipper audit;
+  private final Barrier barrier;
+  private final DivergenceWatch divergence;
+  private final FencedGate gate;
+  private final SweepPass.Tools tools;
+  private @Nullable Saga saga;
+  private long incarnation;
+  private Standing standing = Standing.CURRENT;
+  private boolean opened;
+  private volatile Condition condition = Condition.STARTING;
+  private volatile Status status = new Status(Condition.STARTING, 0, 0, 0, 0);
+
+  /** Loads the node's fences and spool, which blocks, and starts in the background. */
+  public static Participant start(
+      Identity identity, Settings settings, Environment env, Engine engine, Verifier verifier) {
+    Participant participant = new Participant(identity, settings, env, engine, verifier);
+    participant.loop.execute(participant::begin);
+    return participant;
+  }
+
+  private Participant(
+      Identity identity, Settings settings, Environment env, Engine engine, Verifier verifier) {
+    this.identity = identity;
+    this.settings = settings;
+    this.env = env;
+    loop = env.loops().apply("gate");
+    bootId = env.random().nextLong();
+    fences = new FenceLog(env.fenceDisk(), identity.clusterId());
+    spool = new Spool(env.spoolDisk());
+    AuthorityLink link = env.link();
+    calls = new AuthorityCalls(loop, link.members(), env.random().nextInt(link.members()));
+    RefusalBatch source =
+        RefusalBatch.newBuilder()
+            .setNode(identity.node())
+            .setStore(identity.store().name())
+            .setBootId(bootId)
+            .build();
+    Worker spooler = new Worker(env.loops().apply("audit-spool"), loop);
+    audit = new AuditShipper(link, calls, spool, spooler, source);
+    Judge judge = new Judge(fences);
+    Drain drain = new Drain(loop);
+    Pace pace = new Pace(loop);
+    Wiring wiring = new Wiring();
+    barrier = new Barrier(loop, link, fences, settings.barrierInterval(), wiring);
+    divergence = new DivergenceWatch(loop, link, calls, fences, barrier);
+    Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
+    gate = new FencedGate(loop, settings, admission, wiring);
+    Worker engineWorker = new Worker(env.engineLoop(), loop);
+    tools = new SweepPass.Tools(engine, engineWorker, verifier, judge, drain, pace);
+  }
+
+  public Gate gate() {
+    return gate;
+  }
+
+  /** Says that the store has rolled forward. Until then only {@link Gate#replay} passes. */
+  public void open() {
+    loop.execute(
+        () -> {
+          opened = true;
+          advance();
+        });
+  }
+
+  public Condition condition() {
+    return condition;
+  }
+
+  public Status status() {
+    return status;
+  }
+
+  long heldBytes() {
+    return gate.heldBytes();
+  }
+
+  long spoolBytes() {
+    return spool.bytes();
+  }
+
+  /** Only once the loops have stopped. */
+  void closeFiles() {
+    fences.close();
+    spool.close();
+  }
+
+  private void begin() {
+    audit.unspool();
+    tick();
+    Io.Call<Positions> progress = tools.engine()::progress;
+    tools
+        .engineWorker()
+        .call(
+            progress,
+            own -> incarnate(own, 0),
+            error -> {
+              throw new IllegalStateException("Cannot read the store's progress", error);
+            });
+  }
+
+  private void incarnate(Positions own, long replaces) {
+    StartRequest request =
+        StartRequest.newBuilder()
+            .setClusterId(identity.clusterId())
+            .setNode(identity.node())
+            .setBootId(bootId)
+            .setReplaces(replaces)
+            .build();
+    calls.call(
+        member -> env.link().start(member, request),
+        reply -> {
+          switch (reply.getStanding()) {
+            case CURRENT -> resume(own, reply);
+            case SUPERSEDED -> incarnate(own, reply.getIncarnation());
+            default -> {
+              standing = Standing.UNREGISTERED;
+              loop.schedule(WHILE_UNREGISTERED, () -> incarnate(own, replaces));
+            }
+          }
+        });
+  }
+
+  private void resume(Positions own, StartReply record) {
+    standing = Standing.CURRENT;
+    incarnation = record.getIncarnation();
+    Incarnation self =
+        Incarnation.newBuilder().setNode(identity.node()).setNumber(incarnation).build();
+    Receipts receipts = new Receipts(loop, env.link(), calls, self, this::stand);
+    saga = new Saga(identity, fences, tools, receipts, env.loops(), this::advance);
+    saga.resume(own, record);
+    divergence.judge(fences.position(), record.getHead());
+    barrier.begin(self);
+    advance();
+  }
+
+  private void stand(Standing now) {
+    if (now != Standing.CURRENT) {
+      standing = now;
+      barrier.end();
+    }
+    advance();
+  }
+
+  private void tick() {
+    loop.schedule(TICK, this::tick);
+    barrier.tick();
+    divergence.tick();
+    advance();
+    gate.expireOverdue();
+    publish();
+  }
+
+  private void advance() {
+    Condition now = assess();
+    if (now != condition) {
+      condition = now;
+      publish();
+      if (now == Condition.SERVING || now == Condition.STARTING || now == Condition.QUARANTINED) {
+        LOG.info("{} is {}", identity.node(), now);
+      } else {
+        LOG.error("{} is {}, and refuses every request", identity.node(), now);
+      }
+    }
+    gate.release();
+    if (saga != null
+        && barrier.passed() > 0
+        && standing == Standing.CURRENT
+        && !divergence.diverged()) {
+      saga.advance();
+    }
+  }
+
+  private Condition assess() {
+    if (standing != Standing.CURRENT) {
+      return standing == Standing.SUPERSEDED ? Condition.SUPERSEDED : Condition.UNREGISTERED;
+    }
+    if (divergence.diverged()) {
+      return Condition.DIVERGED;
+    }
+    if (saga != null && saga.quarantined()) {
+      return Condition.QUARANTINED;
+    }
+    return opened && barrier.passed() > 0 ? Condition.SERVING : Condition.STARTING;
+  }
+
+  private void publish() {
+    long backlog = saga == null ? 0 : saga.backlog();
+    int exceptions = saga == null ? 0 : saga.exceptions();
+    status = new Status(condition, incarnation, fences.position(), backlog, exceptions);
+  }
+
+  /** Joins the gate and the barrier, each of which needs the other. */
+  private final class Wiring implements Barrier.Listener, FencedGate.Node {
+    @Override
+    public void sending() {
+      gate.roundStarting();
+    }
+
+    @Override
+    public void advanced() {
+      advance();
+    }
+
+    @Override
+    public void superseded() {
+      stand(Standing.SUPERSEDED);
+    }
+
+    @Override
+    public Condition condition() {
+      return condition;
+    }
+
+    @Override
+    public boolean spoolFull() {
+      return spool.bytes() >= settings.spoolBytes();
+    }
+
+    @Override
+    public Barrier barrier() {
+      return barrier;
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.SweepReport;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Tells the authority what has been verified. One receipt is in flight at a time, and is repeated
+ * until it is committed; what happens meanwhile makes up the next. Gate loop only.
+ */
+final class Receipts {
+  private static final int REPORTS_PER_RECEIPT = 10_000;
+  private static final int ERROR_CHARS = 200;
+
+  private final Loop loop;
+  private final AuthorityLink link;
+  private final AuthorityCalls calls;
+  private final Incarnation from;
+  private final Consumer<Standing> answered;
+  private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
+  private Positions verified = Positions.NONE;
+  private long verifiedAtMs;
+  private long sequence;
+  private boolean inFlight;
+
+  Receipts(
+      Loop loop,
+      AuthorityLink link,
+      AuthorityCalls calls,
+      Incarnation from,
+      Consumer<Standing> answered) {
+    this.loop = loop;
+    this.link = link;
+    this.calls = calls;
+    this.from = from;
+    this.answered = answered;
+  }
+
+  /** Whether so much is unreported that the saga should take no more work. */
+  boolean congested() {
+    return reports.size() > 4 * REPORTS_PER_RECEIPT;
+  }
+
+  void removed(long position, long rows) {
+    if (rows > 0) {
+      SweepReport.Builder report = report(position);
+      report.setRowsRemoved(report.getRowsRemoved() + rows);
+    }
+  }
+
+  void failed(long position, String error, long retryAtMs) {
+    SweepReport.Builder report = report(position);
+    report
+        .setFailedAttempts(report.getFailedAttempts() + 1)
+        .setLastError(error.substring(0, Math.min(error.length(), ERROR_CHARS)))
+        .setRetryAtMs(retryAtMs);
+  }
+
+  /** Adds positions that the node's durable progress covers. */
+  void verified(Positions positions) {
+    verified = verified.plus(positions);
+    verifiedAtMs = loop.epochMillis();
+  }
+
+  void flush() {
+    if (inFlight || (verified.isEmpty() && reports.isEmpty())) {
+      return;
+    }
+    Receipt.Builder next =
+        Receipt.newBuilder().setFrom(from).setSequence(++sequence).setVerifiedAtMs(verifiedAtMs);
+    while (next.getReportsCount() < REPORTS_PER_RECEIPT && !reports.isEmpty()) {
+      next.addReports(reports.pollFirstEntry().getValue());
+    }
+    // A position is confirmed no earlier than its count of rows is reported.
+    Positions confirmed =
+        reports.isEmpty()
+            ? verified
+            : verified.intersect(Positions.range(1, reports.firstKey() - 1));
+    verified = verified.minus(confirmed);
+    Receipt receipt = next.setVerified(confirmed.toMessage()).build();
+    inFlight = true;
+    calls.call(
+        member -> link.confirm(member, receipt),
+        reply -> {
+          // After any other answer this incarnation is finished, and sends no more.
+          inFlight = reply.getStanding() != Standing.CURRENT;
+          answered.accept(reply.getStanding());
+          flush();
+        });
+  }
+
+  private SweepReport.Builder report(long position) {
+    return reports.computeIfAbsent(position, at -> SweepReport.newBuilder().setPosition(at));
+  }
+}

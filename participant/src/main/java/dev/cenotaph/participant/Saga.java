@@ -1,0 +1,269 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.StartReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part of every erasure. Its copy of the fence log is the work queue, and it takes work
+ * only when it has room. Gate loop only.
+ *
+ * <p>Three lanes run a {@link SweepPass} each, side by side: one for the newest erasures, one for a
+ * backlog, and one for exceptions, which are the subjects that are huge or keep failing. A position
+ * enters the progress only once it is verified, and a receipt only once that progress is durable.
+ */
+final class Saga {
+  private static final Logger LOG = LoggerFactory.getLogger(Saga.class);
+  private static final int NEWEST_BATCH = 256;
+  private static final int BACKLOG_BATCH = 16_384;
+  private static final int EXCEPTION_BATCH = 64;
+
+  /** With this many exceptions the engine itself is failing, and new work waits. */
+  private static final int MAX_EXCEPTIONS = 100_000;
+
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+  private static final int MAX_DOUBLINGS = 8;
+
+  /** How long positions that asked nothing of this node may wait to share a receipt. */
+  private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final class Lane {
+    final Worker worker;
+    boolean busy;
+
+    Lane(Worker worker) {
+      this.worker = worker;
+    }
+  }
+
+  private final Loop loop;
+  private final Identity identity;
+  private final FenceLog fences;
+  private final SweepPass.Tools tools;
+  private final Receipts receipts;
+  private final Runnable changed;
+  private final Lane newest;
+  private final Lane backlog;
+  private final Lane stubborn;
+  private final Queue<Sweep> exceptions =
+      new PriorityQueue<>(
+          Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
+              .thenComparingLong(sweep -> sweep.position));
+
+  private Positions progress = Positions.NONE;
+
+  /** Verified, but not yet durable or reported. */
+  private Positions unsaved = Positions.NONE;
+
+  /** Positions that are confirmed or in hand. Everything else in the fence log is still to do. */
+  private Positions taken = Positions.NONE;
+
+  private Positions quarantine = Positions.NONE;
+  private long savedAt;
+
+  /** {@code changed} is run on the gate's loop whenever a lane falls idle. */
+  Saga(
+      Identity identity,
+      FenceLog fences,
+      SweepPass.Tools tools,
+      Receipts receipts,
+      Function<String, Loop> loops,
+      Runnable changed) {
+    this.identity = identity;
+    this.fences = fences;
+    this.tools = tools;
+    this.receipts = receipts;
+    this.changed = changed;
+    loop = tools.engineWorker().home();
+    newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
+    backlog = new Lane(new Worker(loops.apply("verify-backlog"), loop));
+    stubborn = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
+  }
+
+  /** Compares the progress that came with the data to the authority's record of this node. */
+  void resume(Positions own, StartReply record) {
+    Positions confirmed = Positions.from(record.getConfirmed());
+    progress = own;
+    taken = own.intersect(confirmed);
+    quarantine = confirmed.plus(Positions.range(1, record.getRegisteredAt())).minus(own);
+    savedAt = loop.nanos();
+    if (quarantined()) {
+      LOG.warn(
+          "This node's data predates {} fences; it sweeps before it serves", quarantine.size());
+    }
+  }
+
+  boolean quarantined() {
+    return !quarantine.isEmpty();
+  }
+
+  /** Fence log entries that this node has yet to deal with. */
+  long backlog() {
+    return Positions.range(1, fences.position()).minus(progress).size();
+  }
+
+  int exceptions() {
+    return exceptions.size();
+  }
+
+  /** Gives each idle lane whatever is due. */
+  void advance() {
+    if (receipts.congested()) {
+      return;
+    }
+    if (taken.watermark() < fences.position() && exceptions.size() < MAX_EXCEPTIONS) {
+      if (!newest.busy) {
+        take(newest, todo().highest(NEWEST_BATCH));
+      }
+      if (!backlog.busy && todo().size() > NEWEST_BATCH) {
+        take(backlog, todo().lowest(BACKLOG_BATCH));
+      }
+    }
+    if (!stubborn.busy && isDue(exceptions.peek())) {
+      List<Sweep> due = new ArrayList<>();
+      while (due.size() < EXCEPTION_BATCH && isDue(exceptions.peek())) {
+        due.add(exceptions.remove());
+      }
+      run(stubborn, due);
+    }
+    if (!unsaved.isEmpty() && loop.nanos() - savedAt >= RIDE_ALONG_NANOS) {
+      save(List.of(), () -> {});
+    }
+  }
+
+  private Positions todo() {
+    return Positions.range(1, fences.position()).minus(taken);
+  }
+
+  private boolean isDue(@Nullable Sweep sweep) {
+    return sweep != null && sweep.dueAt - loop.nanos() <= 0;
+  }
+
+  private void take(Lane lane, Positions positions) {
+    lane.busy = true;
+    taken = taken.plus(positions);
+    lane.worker.call(
+        () -> ownErasures(positions),
+        sweeps -> {
+          Positions nothingToDo = positions.minus(positionsOf(sweeps));
+          progress = progress.plus(nothingToDo);
+          unsaved = unsaved.plus(nothingToDo);
+          quarantine = quarantine.minus(nothingToDo);
+          run(lane, sweeps);
+        },
+        error -> {
+          throw new IllegalStateException("Cannot read or sync the fence log", error);
+        });
+  }
+
+  /** The copy is synced first, so that a tombstone that was acted on outlasts the authority. */
+  private List<Sweep> ownErasures(Positions positions) {
+    fences.sync();
+    List<Sweep> sweeps = new ArrayList<>();
+    positions.forEachRange(
+        (first, last) -> {
+          long position = first;
+          for (Fence fence : fences.read(first, last)) {
+            if (Generations.isTombstone(fence.getGeneration())
+                && identity.owns(fence.getSubject())) {
+              sweeps.add(new Sweep(position, fence.getSubject()));
+            }
+            position++;
+          }
+        });
+    return sweeps;
+  }
+
+  private void run(Lane lane, List<Sweep> sweeps) {
+    lane.busy = true;
+    Runnable idle =
+        () -> {
+          lane.busy = false;
+          changed.run();
+        };
+    if (sweeps.isEmpty()) {
+      idle.run();
+    } else {
+      new SweepPass(tools, lane.worker, sweeps, () -> progress, () -> settle(sweeps, idle)).start();
+    }
+  }
+
+  private void settle(List<Sweep> sweeps, Runnable then) {
+    sweeps.forEach(sweep -> receipts.removed(sweep.position, sweep.rowsRemoved));
+    retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
+    List<Sweep> verified = sweeps.stream().filter(Sweep::verifiable).toList();
+    if (verified.isEmpty()) {
+      then.run();
+    } else {
+      save(verified, then);
+    }
+  }
+
+  private void save(List<Sweep> verified, Runnable then) {
+    Positions swept = positionsOf(verified);
+    Positions riders = unsaved;
+    unsaved = Positions.NONE;
+    savedAt = loop.nanos();
+    progress = progress.plus(swept);
+    Positions saving = progress;
+    tools
+        .engineWorker()
+        .run(
+            () -> tools.engine().commit(saving),
+            () -> {
+              quarantine = quarantine.minus(swept);
+              receipts.verified(swept.plus(riders));
+              receipts.flush();
+              then.run();
+            },
+            error -> {
+              unsaved = unsaved.plus(riders);
+              verified.forEach(sweep -> sweep.error = "Progress could not be saved: " + error);
+              retryLater(verified);
+              then.run();
+            });
+  }
+
+  /** A huge subject goes to the back of the line, and a failing one backs off as well. */
+  private void retryLater(List<Sweep> sweeps) {
+    Sweep worthLogging = null;
+    for (Sweep sweep : sweeps) {
+      sweep.dueAt = loop.nanos();
+      if (sweep.error != null) {
+        Duration backoff =
+            FIRST_BACKOFF.multipliedBy(1L << Math.min(sweep.failures, MAX_DOUBLINGS));
+        sweep.dueAt += backoff.toNanos();
+        receipts.failed(sweep.position, sweep.error, loop.epochMillis() + backoff.toMillis());
+        worthLogging = Integer.bitCount(++sweep.failures) == 1 ? sweep : worthLogging;
+      }
+      exceptions.add(sweep);
+    }
+    if (worthLogging != null) {
+      LOG.warn(
+          "Erasure {} has failed {} times: {}",
+          worthLogging.position,
+          worthLogging.failures,
+          worthLogging.error);
+    }
+    if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
+      receipts.flush();
+    }
+  }
+
+  private static Positions positionsOf(List<Sweep> sweeps) {
+    return Positions.of(sweeps.stream().mapToLong(sweep -> sweep.position).toArray());
+  }
+}

@@ -1,0 +1,163 @@
+package dev.cenotaph.participant;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * One pass over some erasures: drain, sweep, make durable, verify. Gate loop only.
+ *
+ * <p>It ends with each {@link Sweep} verified at zero rows, or with rows still to remove, or with
+ * an error. A call that fails is halved and repeated, so that one bad subject fails alone.
+ */
+final class SweepPass {
+  private static final int SUBJECTS_PER_SWEEP = 512;
+  private static final int SUBJECTS_PER_COUNT = 16_384;
+  private static final int ROWS_PER_SWEEP = 16_384;
+  private static final int LEAST_ROWS_PER_SUBJECT = 128;
+
+  /** What every pass works with. */
+  record Tools(
+      Engine engine,
+      Worker engineWorker,
+      Verifier verifier,
+      ReadFilter fences,
+      Drain drain,
+      Pace pace) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
+  private record Swept(long[] removed, long nanos) {}
+
+  private final Tools tools;
+  private final Worker checker;
+  private final Loop loop;
+  private final List<Sweep> sweeps;
+  private final Supplier<Positions> progress;
+  private final Runnable finished;
+  private final Deque<List<Sweep>> parts = new ArrayDeque<>();
+
+  SweepPass(
+      Tools tools,
+      Worker checker,
+      List<Sweep> sweeps,
+      Supplier<Positions> progress,
+      Runnable finished) {
+    this.tools = tools;
+    this.checker = checker;
+    this.sweeps = sweeps;
+    this.progress = progress;
+    this.finished = finished;
+    loop = checker.home();
+  }
+
+  void start() {
+    long newest = 0;
+    for (Sweep sweep : sweeps) {
+      sweep.rowsRemoved = 0;
+      sweep.claimsDone = false;
+      sweep.error = null;
+      newest = Math.max(newest, sweep.position);
+    }
+    parts.addAll(Lists.partition(sweeps, SUBJECTS_PER_SWEEP));
+    tools.drain.after(newest, this::sweepNext);
+  }
+
+  private void sweepNext() {
+    List<Sweep> part = parts.poll();
+    if (part == null) {
+      makeDurable();
+      return;
+    }
+    int limit = Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size());
+    tools.engineWorker.call(
+        () -> {
+          long began = loop.nanos();
+          long[] removed = checked(tools.engine.sweep(targets(part), limit), part);
+          return new Swept(removed, loop.nanos() - began);
+        },
+        swept -> {
+          long[] removed = swept.removed;
+          for (int i = 0; i < removed.length; i++) {
+            part.get(i).rowsRemoved = removed[i];
+            part.get(i).claimsDone = removed[i] < limit;
+          }
+          if (parts.isEmpty() && part.stream().allMatch(Sweep::verifiable)) {
+            sweepNext();
+          } else {
+            loop.schedule(tools.pace.restAfter(swept.nanos), this::sweepNext);
+          }
+        },
+        error -> {
+          halve(part, "The sweep failed: " + error);
+          sweepNext();
+        });
+  }
+
+  private void makeDurable() {
+    List<Sweep> swept = sweeps.stream().filter(Sweep::verifiable).toList();
+    if (swept.isEmpty()) {
+      finished.run();
+      return;
+    }
+    Positions soFar = progress.get();
+    tools.engineWorker.run(
+        () -> tools.engine.commit(soFar),
+        () -> {
+          parts.addAll(Lists.partition(swept, SUBJECTS_PER_COUNT));
+          verifyNext();
+        },
+        error -> {
+          swept.forEach(sweep -> sweep.error = "The sweep could not be saved: " + error);
+          finished.run();
+        });
+  }
+
+  private void verifyNext() {
+    List<Sweep> part = parts.poll();
+    if (part == null) {
+      finished.run();
+      return;
+    }
+    checker.call(
+        () -> checked(tools.verifier.count(targets(part)), part),
+        rows -> {
+          for (int i = 0; i < rows.length; i++) {
+            if (rows[i] != 0) {
+              part.get(i).error = "The verifier found " + rows[i] + " rows after the sweep";
+            }
+          }
+          verifyNext();
+        },
+        error -> {
+          halve(part, "The check failed: " + error);
+          verifyNext();
+        });
+  }
+
+  /** Reads the fences now, on the thread that is about to act on them. */
+  private List<Target> targets(List<Sweep> part) {
+    return part.stream()
+        .map(sweep -> new Target(sweep.subject, tools.fences.deadThrough(sweep.subject)))
+        .toList();
+  }
+
+  private void halve(List<Sweep> part, String error) {
+    if (part.size() == 1) {
+      part.get(0).error = error;
+    } else {
+      parts.addFirst(part.subList(part.size() / 2, part.size()));
+      parts.addFirst(part.subList(0, part.size() / 2));
+    }
+  }
+
+  private static long[] checked(long[] answers, List<Sweep> part) {
+    if (answers.length != part.size()) {
+      throw new IllegalStateException(answers.length + " answers for " + part.size() + " targets");
+    }
+    return answers;
+  }
+}

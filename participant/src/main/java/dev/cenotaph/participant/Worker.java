@@ -1,0 +1,31 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Runs blocking calls on the loop {@code away}, and brings each result back to {@code home}. */
+record Worker(Loop away, Loop home) {
+  <T> void call(Io.Call<T> call, Consumer<T> succeeded, Consumer<Exception> failed) {
+    away.execute(
+        () -> {
+          try {
+            T result = call.call();
+            home.execute(() -> succeeded.accept(result));
+          } catch (IOException | RuntimeException e) {
+            home.execute(() -> failed.accept(e));
+          }
+        });
+  }
+
+  void run(Io.Action action, Runnable succeeded, Consumer<Exception> failed) {
+    call(
+        () -> {
+          action.run();
+          return true;
+        },
+        ignored -> succeeded.run(),
+        failed);
+  }
+}
