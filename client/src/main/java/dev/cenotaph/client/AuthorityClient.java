@@ -1,0 +1,181 @@
+package dev.cenotaph.client;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.EraseReply;
+import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.EraseResult;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.ErasureRequest;
+import dev.cenotaph.protocol.v1.ErasuresGrpc;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.RefusalsRequest;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import dev.cenotaph.protocol.v1.SubjectRequest;
+import dev.cenotaph.protocol.v1.SubjectState;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Erases, reopens and looks up subjects on whichever authority node answers. Thread-safe.
+ *
+ * <p>Futures complete on a network thread, and fail with a {@link io.grpc.StatusRuntimeException}.
+ * After UNAVAILABLE the outcome is unknown and asking again is safe. Every change is sent with an
+ * expected generation, even if the caller names none, so that a copy delayed on a paused node
+ * cannot erase a subject that has been reopened since.
+ */
+public final class AuthorityClient {
+  /** As an expected generation: whatever the subject's is now. */
+  public static final long ANY_GENERATION = 0;
+
+  private static final Duration TIME_PER_SUBJECT = Duration.ofNanos(100_000);
+
+  private final Failover nodes;
+  private final Completions completions;
+
+  AuthorityClient(Failover nodes, Ticker ticker) {
+    this.nodes = nodes;
+    completions = new Completions(nodes, ticker);
+  }
+
+  /** Completes once the erasure is acknowledged. An erased subject gives its existing erasure. */
+  public CompletableFuture<EraseResult> erase(String subject) {
+    return erase(subject, ANY_GENERATION);
+  }
+
+  /** The result's erasure id is 0 if the subject is live at another generation. */
+  public CompletableFuture<EraseResult> erase(String subject, long expectedGeneration) {
+    List<SubjectChange> change = List.of(change(subject, expectedGeneration));
+    return (expectedGeneration == ANY_GENERATION ? eraseAll(List.of(subject)) : send(change))
+        .thenApply(Iterables::getOnlyElement);
+  }
+
+  /** Erases any number of subjects, and gives a result for each. One bad id means none is sent. */
+  public CompletableFuture<List<EraseResult>> eraseAll(List<String> subjects) {
+    List<SubjectChange> changes =
+        subjects.stream().map(subject -> change(subject, Generations.FIRST)).toList();
+    List<EraseResult> results = new ArrayList<>();
+    CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
+    for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
+      all =
+          all.thenCompose(before -> eraseFromGuesses(part))
+              .thenAccept(results::addAll)
+              .thenApply(added -> results);
+    }
+    return all;
+  }
+
+  /** Fails with FAILED_PRECONDITION unless the subject is erased and its erasure complete. */
+  public CompletableFuture<SubjectState> reopen(String subject) {
+    return subject(subject).thenCompose(now -> reopen(subject, now.getGeneration()));
+  }
+
+  /** Reopens the subject if its tombstone has this generation. Asking again also succeeds. */
+  public CompletableFuture<SubjectState> reopen(String subject, long expectedGeneration) {
+    if (expectedGeneration == ANY_GENERATION) {
+      return reopen(subject);
+    }
+    return nodes
+        .call(ErasuresGrpc.getReopenMethod(), change(subject, expectedGeneration), Duration.ZERO)
+        .exceptionallyCompose(failure -> alreadyReopened(subject, expectedGeneration, failure));
+  }
+
+  /** The subject's generation. Read it before the data, and keep the two together. */
+  public CompletableFuture<SubjectState> subject(String subject) {
+    SubjectRequest request = SubjectRequest.newBuilder().setSubject(Ids.subject(subject)).build();
+    return nodes.call(ErasuresGrpc.getGetSubjectMethod(), request, Duration.ZERO);
+  }
+
+  public CompletableFuture<Erasure> erasure(long id) {
+    ErasureRequest request = ErasureRequest.newBuilder().setId(id).build();
+    return nodes.call(ErasuresGrpc.getGetErasureMethod(), request, Duration.ZERO);
+  }
+
+  /**
+   * Completes once every store has confirmed the erasure. It waits through outages, until the
+   * future is cancelled or timed out. Waits for many ids share their calls.
+   */
+  public CompletableFuture<Void> awaitComplete(long id) {
+    return completions.await(id);
+  }
+
+  /**
+   * Passes one subject's refusals to {@code sink}, or everyone's if {@code subject} is empty, and
+   * blocks until the last. If this throws, the list was incomplete.
+   */
+  public void refusals(String subject, Consumer<RefusalBatch> sink) throws InterruptedException {
+    try {
+      // Any look-up finds a node that is answering.
+      subject(subject.isEmpty() ? "-" : subject).get();
+      RefusalsRequest request = RefusalsRequest.newBuilder().setSubject(subject).build();
+      nodes.stream(ErasuresGrpc.getListRefusalsMethod(), request, sink::accept);
+    } catch (ExecutionException | IOException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    }
+  }
+
+  void close() {
+    nodes.close();
+  }
+
+  /** Sends again those whose generation was guessed wrong, with the one that the reply gave. */
+  private CompletableFuture<List<EraseResult>> eraseFromGuesses(List<SubjectChange> guesses) {
+    return send(guesses)
+        .thenCompose(
+            results -> {
+              List<SubjectChange> again =
+                  IntStream.range(0, results.size())
+                      .filter(i -> results.get(i).getErasureId() == 0)
+                      .mapToObj(
+                          i -> change(guesses.get(i).getSubject(), results.get(i).getGeneration()))
+                      .toList();
+              return again.isEmpty()
+                  ? CompletableFuture.completedFuture(results)
+                  : eraseFromGuesses(again).thenApply(late -> fillIn(results, late.iterator()));
+            });
+  }
+
+  private static List<EraseResult> fillIn(List<EraseResult> results, Iterator<EraseResult> late) {
+    return results.stream().map(first -> first.getErasureId() == 0 ? late.next() : first).toList();
+  }
+
+  private CompletableFuture<List<EraseResult>> send(List<SubjectChange> changes) {
+    EraseRequest request = EraseRequest.newBuilder().addAllSubjects(changes).build();
+    return nodes
+        .call(ErasuresGrpc.getEraseMethod(), request, TIME_PER_SUBJECT.multipliedBy(changes.size()))
+        .thenApply(EraseReply::getResultsList);
+  }
+
+  /** A reopening that went to two nodes is refused by one because the other carried it out. */
+  private CompletableFuture<SubjectState> alreadyReopened(
+      String subject, long tombstone, Throwable failure) {
+    CompletableFuture<SubjectState> failed = CompletableFuture.failedFuture(failure);
+    if (Status.fromThrowable(failure).getCode() != Status.Code.FAILED_PRECONDITION) {
+      return failed;
+    }
+    return subject(subject)
+        .thenCompose(
+            now ->
+                !now.getErased() && now.getGeneration() == tombstone + 1
+                    ? CompletableFuture.completedFuture(now)
+                    : failed);
+  }
+
+  private static SubjectChange change(String subject, long expectedGeneration) {
+    return SubjectChange.newBuilder()
+        .setSubject(Ids.subject(subject))
+        .setExpectedGeneration(expectedGeneration)
+        .build();
+  }
+}

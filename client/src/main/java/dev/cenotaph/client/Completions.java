@@ -1,0 +1,118 @@
+package dev.cenotaph.client;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.AwaitRequest;
+import dev.cenotaph.protocol.v1.ErasuresGrpc;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Waits for any number of erasures with few calls. A new id is asked about at once, so that its
+ * completion is seen without delay. Ids that outlast one wait are then asked about together.
+ */
+final class Completions {
+  private static final int MAX_NEW_POLLS = 32;
+  private static final int NEW_WAIT_MS = 500;
+  private static final int OLD_WAIT_MS = 100;
+
+  private final Failover authority;
+  private final Ticker ticker;
+  private final Lane newIds = new Lane(MAX_NEW_POLLS, NEW_WAIT_MS);
+  private final Lane oldIds = new Lane(1, OLD_WAIT_MS);
+
+  Completions(Failover authority, Ticker ticker) {
+    this.authority = authority;
+    this.ticker = ticker;
+  }
+
+  CompletableFuture<Void> await(long id) {
+    Waiter waiter = new Waiter(id, new CompletableFuture<>());
+    newIds.add(List.of(waiter));
+    return waiter.complete();
+  }
+
+  private record Waiter(long id, CompletableFuture<Void> complete) {}
+
+  private final class Lane {
+    private final int maxPolls;
+    private final int waitMs;
+    private final List<Waiter> waiting = new ArrayList<>();
+    private int polls;
+    private boolean scheduled;
+
+    Lane(int maxPolls, int waitMs) {
+      this.maxPolls = maxPolls;
+      this.waitMs = waitMs;
+    }
+
+    synchronized void add(List<Waiter> waiters) {
+      waiting.addAll(waiters);
+      if (!scheduled && !waiting.isEmpty() && polls < maxPolls) {
+        scheduled = true;
+        // The pause lets a caller's loop over many ids end up in one call.
+        ticker.after(Duration.ofMillis(1), this::pollWaiting);
+      }
+    }
+
+    private void pollWaiting() {
+      List<List<Waiter>> calls;
+      synchronized (this) {
+        scheduled = false;
+        List<Waiter> wanted = waiting.stream().filter(w -> !w.complete().isDone()).toList();
+        waiting.clear();
+        calls = Lists.partition(wanted, Limits.SUBJECTS_PER_CALL);
+        polls += calls.size();
+      }
+      for (List<Waiter> waiters : calls) {
+        poll(waiters).whenComplete((done, failure) -> pollEnded());
+      }
+    }
+
+    private synchronized void pollEnded() {
+      polls--;
+      add(List.of());
+    }
+
+    private CompletableFuture<Void> poll(List<Waiter> waiters) {
+      AwaitRequest.Builder request = AwaitRequest.newBuilder().setWaitMs(waitMs);
+      waiters.forEach(waiter -> request.addIds(waiter.id()));
+      return authority
+          .call(ErasuresGrpc.getAwaitCompleteMethod(), request.build(), Duration.ofMillis(waitMs))
+          .thenAccept(reply -> answered(waiters, new HashSet<>(reply.getCompleteList())))
+          .exceptionallyCompose(failure -> failed(waiters, failure));
+    }
+
+    private void answered(List<Waiter> waiters, Set<Long> complete) {
+      List<Waiter> left = new ArrayList<>();
+      for (Waiter waiter : waiters) {
+        if (complete.contains(waiter.id())) {
+          waiter.complete().complete(null);
+        } else {
+          left.add(waiter);
+        }
+      }
+      (complete.isEmpty() ? oldIds : this).add(left);
+    }
+
+    private CompletableFuture<Void> failed(List<Waiter> waiters, Throwable failure) {
+      if (ticker.closed() || Outcomes.barred(Status.fromThrowable(failure))) {
+        waiters.forEach(waiter -> waiter.complete().completeExceptionally(failure));
+      } else if (Futures.transientFailure(failure)) {
+        oldIds.add(waiters);
+      } else if (waiters.size() == 1) {
+        waiters.get(0).complete().completeExceptionally(failure);
+      } else {
+        // One caller's unknown id must not fail the others that shared its call.
+        List<List<Waiter>> halves = Lists.partition(waiters, (waiters.size() + 1) / 2);
+        return Futures.all(halves, this::poll).thenAccept(done -> {});
+      }
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.cenotaph.client;
+
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import io.grpc.Status;
+
+/** Turns what a node said into an {@link Outcome}. */
+final class Outcomes {
+  static final Outcome ACCEPTED = new Outcome.Accepted();
+  static final Outcome CLOSED = new Outcome.Invalid("The client is closed");
+
+  private Outcomes() {}
+
+  static Outcome of(String node, Rejection rejection) {
+    if (rejection.hasRefused()) {
+      return refused(node, rejection.getRefused());
+    }
+    TurnedAway away = rejection.getTurnedAway();
+    String detail = node + ": " + away.getCause() + ": " + away.getDetail();
+    return away.getCause() == TurnedAway.Cause.OVERLOADED
+        ? new Outcome.Overloaded(detail)
+        : new Outcome.Invalid(detail);
+  }
+
+  /** Whether a call that ended so before any reply was stopped at the door, as the next will be. */
+  static boolean barred(Status status) {
+    return switch (status.getCode()) {
+      case UNAUTHENTICATED, PERMISSION_DENIED, UNIMPLEMENTED -> true;
+      default -> false;
+    };
+  }
+
+  static String describe(String node, Status status) {
+    return node + ": " + status.asException().getMessage();
+  }
+
+  private static Outcome refused(String node, Refused refused) {
+    Refusal refusal = refused.getRefusal();
+    RefusalEvent event =
+        new RefusalEvent(
+            node,
+            refused.getBootId(),
+            refusal.getSequence(),
+            refusal.getReason(),
+            refusal.getExpectedGeneration(),
+            refusal.getObservedGeneration(),
+            refused.getAuditPending());
+    if (event.auditPending() || event.reason() == Reason.UNVERIFIED) {
+      return new Outcome.Unverified(event);
+    }
+    return event.reason() == Reason.ERASED ? new Outcome.Erased(event) : new Outcome.Stale(event);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.cenotaph.client;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A write that has room in its node's budget and no outcome yet. */
+final class PendingWrite {
+  private static final Logger LOG = LoggerFactory.getLogger(PendingWrite.class);
+
+  final Write write;
+  final long queuedAtNanos = System.nanoTime();
+  private final Consumer<Outcome> callback;
+  private Outcome outcome = Outcomes.ACCEPTED;
+
+  PendingWrite(Write write, Consumer<Outcome> callback) {
+    this.write = write;
+    this.callback = callback;
+  }
+
+  /** Notes the outcome, to be delivered once no lock is held. */
+  PendingWrite ending(Outcome how) {
+    outcome = how;
+    return this;
+  }
+
+  /** Frees the writes' room and then tells their callers, who may want that room. */
+  static void deliver(List<PendingWrite> ended, Budget budget) {
+    if (ended.isEmpty()) {
+      return;
+    }
+    long bytes = 0;
+    for (PendingWrite pending : ended) {
+      bytes += pending.write.bytes();
+    }
+    budget.release(ended.size(), bytes);
+    for (PendingWrite pending : ended) {
+      try {
+        pending.callback.accept(pending.outcome);
+      } catch (RuntimeException e) {
+        LOG.error("A write's callback failed", e);
+      }
+    }
+  }
+}

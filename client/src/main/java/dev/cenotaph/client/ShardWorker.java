@@ -1,0 +1,150 @@
+package dev.cenotaph.client;
+
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Row;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes, runs and acknowledges the jobs of one shard. One take and one acknowledgement are in
+ * flight at a time, so each call carries all that has become ready since the last.
+ */
+final class ShardWorker {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
+  private static final Duration TAKE_WAIT = Duration.ofMillis(500);
+  private static final Executor AFTER_PAUSE =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+  private final StoreClient queue;
+  private final int shard;
+  private final WorkerOptions options;
+  private final Workers.Handler handler;
+  private final int slots;
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final Deque<Long> toAck = new ArrayDeque<>();
+  private int running;
+  private boolean taking;
+  private boolean acking;
+  private boolean stopping;
+
+  ShardWorker(StoreClient queue, int shard, WorkerOptions options, Workers.Handler handler) {
+    this.queue = queue;
+    this.shard = shard;
+    this.options = options;
+    this.handler = handler;
+    slots = Math.max(1, (options.concurrency() + shard) / queue.shards());
+  }
+
+  CompletableFuture<Void> stop() {
+    synchronized (this) {
+      stopping = true;
+    }
+    advance();
+    return stopped;
+  }
+
+  /** Makes whichever calls are now due. */
+  void advance() {
+    int room = 0;
+    List<Long> acks = new ArrayList<>();
+    boolean idle;
+    synchronized (this) {
+      if (!taking && !stopping && toAck.size() <= slots) {
+        room = Math.min(slots - running, Limits.PAGE_ROWS);
+        taking = room > 0;
+      }
+      while (!acking && !toAck.isEmpty() && acks.size() < Limits.PAGE_ROWS) {
+        acks.add(toAck.remove());
+      }
+      acking |= !acks.isEmpty();
+      idle = stopping && !taking && !acking && running == 0;
+    }
+    if (room > 0) {
+      long now = System.nanoTime();
+      queue
+          .take(shard, room, options.visibility(), TAKE_WAIT)
+          .whenComplete((rows, failure) -> taken(rows, now, failure));
+    }
+    if (!acks.isEmpty()) {
+      ack(acks);
+    }
+    if (idle) {
+      stopped.complete(null);
+    }
+  }
+
+  private void taken(List<Row> rows, long requestedAtNanos, @Nullable Throwable failure) {
+    if (failure != null) {
+      recover(failure, () -> taken(List.of(), requestedAtNanos, null));
+      return;
+    }
+    synchronized (this) {
+      taking = false;
+      running += rows.size();
+    }
+    for (Row row : rows) {
+      Job job = new Job(row, requestedAtNanos, options);
+      CompletableFuture.completedFuture(job)
+          .thenComposeAsync(handler::handle, options.executor())
+          .whenComplete((done, thrown) -> finished(job, thrown));
+    }
+    advance();
+  }
+
+  private void finished(Job job, @Nullable Throwable thrown) {
+    Job.Result result = job.result(thrown == null);
+    if (result == Job.Result.FAILED) {
+      LOG.warn("Job {} of {} failed, and will be handed out again", job.id(), queue.name(), thrown);
+    }
+    try {
+      options.listener().finished(job, result);
+    } finally {
+      synchronized (this) {
+        running--;
+        if (result != Job.Result.FAILED) {
+          toAck.add(job.id());
+        }
+      }
+      advance();
+    }
+  }
+
+  private void ack(List<Long> ids) {
+    queue
+        .ack(shard, ids)
+        .whenComplete(
+            (done, failure) -> {
+              if (failure != null) {
+                recover(failure, () -> ack(ids));
+                return;
+              }
+              synchronized (this) {
+                acking = false;
+              }
+              advance();
+            });
+  }
+
+  private void recover(Throwable failure, Runnable retry) {
+    if (queue.closed()) {
+      stopped.complete(null);
+    } else if (Futures.transientFailure(failure)) {
+      AFTER_PAUSE.execute(retry);
+    } else {
+      LOG.error("The workers of {} have stopped", queue.name(), failure);
+      synchronized (this) {
+        stopping = true;
+      }
+      stopped.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package dev.cenotaph.client;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.CountRequest;
+import dev.cenotaph.protocol.v1.GetRequest;
+import dev.cenotaph.protocol.v1.ListRequest;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.ScanRequest;
+import dev.cenotaph.protocol.v1.SearchRequest;
+import dev.cenotaph.protocol.v1.TakeRequest;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One store, with each request routed to the shard that owns its subject. Thread-safe.
+ *
+ * <p>Futures and callbacks complete on a network thread, so what is chained on them must not block.
+ * A write's future never fails: it gives an {@link Outcome}. A read's fails with a {@link
+ * io.grpc.StatusRuntimeException}, UNAVAILABLE if the node is down or cannot verify the read.
+ */
+public final class StoreClient {
+  private static final Outcome NO_ROOM =
+      new Outcome.Overloaded("Too many writes are in flight to this node");
+
+  private final StoreSpec spec;
+  private final List<Shard> shards;
+  private final Duration deadline;
+  private final Executor uploads;
+  private final int maxValueBytes;
+
+  StoreClient(StoreSpec spec, List<Shard> shards, Duration deadline, Executor uploads) {
+    this.spec = spec;
+    this.shards = shards;
+    this.deadline = deadline;
+    this.uploads = uploads;
+    maxValueBytes = spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
+  }
+
+  public String name() {
+    return spec.name();
+  }
+
+  public int shards() {
+    return shards.size();
+  }
+
+  /**
+   * Sends a write, first waiting while its node has too many in flight. Not for use in a callback.
+   * One thread's accepted writes of up to 1 MiB to one subject apply in the order sent.
+   */
+  public CompletableFuture<Outcome> write(Write write) throws InterruptedException {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    if (valid(write, outcome::complete)) {
+      Shard shard = owner(write.subject());
+      shard.budget().acquire(write.bytes());
+      send(shard, new PendingWrite(write, outcome::complete));
+    }
+    return outcome;
+  }
+
+  /** Like {@link #write}, but gives {@link Outcome.Overloaded} at once rather than wait. */
+  public CompletableFuture<Outcome> tryWrite(Write write) {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    tryWrite(write, outcome::complete);
+    return outcome;
+  }
+
+  /** Like {@link #tryWrite(Write)}. The callback runs exactly once, perhaps before this returns. */
+  public void tryWrite(Write write, Consumer<Outcome> callback) {
+    if (!valid(write, callback)) {
+      return;
+    }
+    Shard shard = owner(write.subject());
+    if (shard.budget().tryAcquire(write.bytes())) {
+      send(shard, new PendingWrite(write, callback));
+    } else {
+      callback.accept(NO_ROOM);
+    }
+  }
+
+  /**
+   * Streams a value of up to 64 MiB to a blob store, and blocks until the outcome is known.
+   *
+   * @throws IOException if {@code value} cannot be read, in which case nothing is stored
+   */
+  public Outcome upload(String subject, long generation, String key, InputStream value)
+      throws IOException, InterruptedException {
+    Write name = Write.put(subject, generation, key, ByteString.EMPTY);
+    String flaw = spec.kind() == StoreKind.BLOB ? name.flaw(0) : name() + " is not a blob store";
+    return flaw != null
+        ? new Outcome.Invalid(flaw)
+        : new Upload(owner(subject).connection(), deadline).run(name, value);
+  }
+
+  /** One row with its whole value. */
+  public CompletableFuture<Optional<Row>> get(String subject, String key) {
+    return owner(subject)
+        .connection()
+        .collect(RowsGrpc.getGetMethod(), getRequest(subject, key), deadline)
+        .thenApply(StoreClient::join);
+  }
+
+  /**
+   * Streams a row's value, and blocks until it is all written. If this throws, the part written so
+   * far must be discarded.
+   *
+   * @return false if there is no such row
+   */
+  public boolean download(String subject, String key, OutputStream to)
+      throws IOException, InterruptedException {
+    AtomicBoolean found = new AtomicBoolean();
+    owner(subject).connection().stream(
+        RowsGrpc.getGetMethod(),
+        getRequest(subject, key),
+        deadline,
+        piece -> {
+          found.set(true);
+          piece.getValue().writeTo(to);
+        });
+    return found.get();
+  }
+
+  /** A page of one subject's rows. The first page's cursor is empty, as is the last one's next. */
+  public CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
+    ListRequest.Builder request = ListRequest.newBuilder().setSubject(Ids.subject(subject));
+    return call(
+        owner(subject),
+        RowsGrpc.getListMethod(),
+        request.setCursor(cursor).setLimit(limit).build());
+  }
+
+  /** A page of all subjects' rows on one shard. On an append log, an offset is a cursor too. */
+  public CompletableFuture<RowPage> scan(int shard, String cursor, int limit) {
+    return call(shards.get(shard), RowsGrpc.getScanMethod(), scanRequest(cursor, limit));
+  }
+
+  /** Up to {@code limit} matches: each shard's best, then each shard's second best, and so on. */
+  public CompletableFuture<List<Row>> search(String query, int limit) {
+    SearchRequest request = SearchRequest.newBuilder().setQuery(query).setLimit(limit).build();
+    return Futures.all(shards, shard -> call(shard, RowsGrpc.getSearchMethod(), request))
+        .thenApply(pages -> interleave(pages, limit));
+  }
+
+  /** How many rows of any generation the store really holds, hidden ones included. */
+  public CompletableFuture<Long> count(String subject) {
+    CountRequest request = CountRequest.newBuilder().setSubject(Ids.subject(subject)).build();
+    return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
+  }
+
+  /**
+   * Takes jobs from one shard of a queue. {@link Workers} does this and the rest of a worker's job.
+   *
+   * @param visibility how long until a job that is not acknowledged is handed out again
+   * @param wait how long to wait for a job if there is none
+   */
+  public CompletableFuture<List<Row>> take(int shard, int max, Duration visibility, Duration wait) {
+    TakeRequest request =
+        TakeRequest.newBuilder()
+            .setMax(max)
+            .setVisibilityMs(Math.toIntExact(visibility.toMillis()))
+            .setWaitMs(Math.toIntExact(wait.toMillis()))
+            .build();
+    return shards
+        .get(shard)
+        .connection()
+        .unary(RowsGrpc.getTakeMethod(), request, deadline.plus(wait))
+        .thenApply(RowPage::getRowsList);
+  }
+
+  /** Removes jobs, given by their offsets, from the shard that they came from. Safe to repeat. */
+  public CompletableFuture<Void> ack(int shard, Collection<Long> jobIds) {
+    AckRequest request = AckRequest.newBuilder().addAllJobIds(jobIds).build();
+    return call(shards.get(shard), RowsGrpc.getAckMethod(), request).thenAccept(reply -> {});
+  }
+
+  /** A page of the jobs that one shard of a queue has stopped handing out. */
+  public CompletableFuture<RowPage> deadLetters(int shard, String cursor, int limit) {
+    return call(shards.get(shard), RowsGrpc.getDeadLettersMethod(), scanRequest(cursor, limit));
+  }
+
+  boolean closed() {
+    return shards.get(0).connection().channel().isShutdown();
+  }
+
+  void close() {
+    shards.forEach(Shard::close);
+  }
+
+  private boolean valid(Write write, Consumer<Outcome> callback) {
+    String flaw = write.flaw(maxValueBytes);
+    if (flaw != null) {
+      callback.accept(new Outcome.Invalid(flaw));
+    }
+    return flaw == null;
+  }
+
+  private void send(Shard shard, PendingWrite pending) {
+    if (pending.write.value().size() <= Limits.VALUE_BYTES) {
+      shard.writes().send(pending);
+      return;
+    }
+    Consumer<Outcome> end =
+        outcome -> PendingWrite.deliver(List.of(pending.ending(outcome)), shard.budget());
+    try {
+      uploads.execute(() -> end.accept(upload(shard, pending.write)));
+    } catch (RejectedExecutionException closed) {
+      end.accept(Outcomes.CLOSED);
+    }
+  }
+
+  private Outcome upload(Shard shard, Write write) {
+    try {
+      return new Upload(shard.connection(), deadline).run(write, write.value().newInput());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      return new Outcome.Unknown(e.toString());
+    }
+  }
+
+  private <Q, R> CompletableFuture<R> call(Shard shard, MethodDescriptor<Q, R> method, Q request) {
+    return shard.connection().unary(method, request, deadline);
+  }
+
+  private Shard owner(String subject) {
+    return shards.get(Ids.shard(subject, shards.size()));
+  }
+
+  private static GetRequest getRequest(String subject, String key) {
+    return GetRequest.newBuilder().setSubject(Ids.subject(subject)).setKey(Ids.key(key)).build();
+  }
+
+  private static ScanRequest scanRequest(String cursor, int limit) {
+    return ScanRequest.newBuilder().setCursor(cursor).setLimit(limit).build();
+  }
+
+  private static Optional<Row> join(List<Row> pieces) {
+    ByteString value = ByteString.copyFrom(Lists.transform(pieces, Row::getValue));
+    return pieces.stream().findFirst().map(first -> first.toBuilder().setValue(value).build());
+  }
+
+  private static List<Row> interleave(List<RowPage> pages, int limit) {
+    int longest = pages.stream().mapToInt(RowPage::getRowsCount).max().orElse(0);
+    return IntStream.range(0, longest)
+        .boxed()
+        .flatMap(
+            rank ->
+                pages.stream()
+                    .filter(page -> rank < page.getRowsCount())
+                    .map(page -> page.getRows(rank)))
+        .limit(limit)
+        .toList();
+  }
+}

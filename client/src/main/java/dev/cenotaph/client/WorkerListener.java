@@ -1,0 +1,13 @@
+package dev.cenotaph.client;
+
+import java.util.function.Consumer;
+
+/** Watches {@link Workers}, for metrics or a history. Any thread may call; it must not block. */
+public interface WorkerListener {
+  /** Called before each attempt at a job's write. What it returns is given the outcome. */
+  default Consumer<Outcome> sending(String store, Write write) {
+    return outcome -> {};
+  }
+
+  default void finished(Job job, Job.Result result) {}
+}

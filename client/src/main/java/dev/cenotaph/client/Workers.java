@@ -1,0 +1,53 @@
+package dev.cenotaph.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Runs a queue's jobs, many at once and without a thread each. A job is acknowledged when its
+ * handler succeeds or its subject turns out to be erased. Otherwise the queue hands it out again,
+ * so a handler must be safe to repeat.
+ */
+public final class Workers implements AutoCloseable {
+  private final List<ShardWorker> shards;
+  private final Duration visibility;
+
+  /** Does one job. The stage that it returns must wait for the job's writes. */
+  public interface Handler {
+    CompletionStage<?> handle(Job job);
+  }
+
+  private Workers(List<ShardWorker> shards, Duration visibility) {
+    this.shards = shards;
+    this.visibility = visibility;
+  }
+
+  public static Workers start(StoreClient queue, WorkerOptions options, Handler handler) {
+    List<ShardWorker> shards =
+        IntStream.range(0, queue.shards())
+            .mapToObj(shard -> new ShardWorker(queue, shard, options, handler))
+            .toList();
+    shards.forEach(ShardWorker::advance);
+    return new Workers(shards, options.visibility());
+  }
+
+  /**
+   * Takes no more jobs. Completes once those in progress have ended and been acknowledged, or at
+   * the latest when their visibility has run out. Fails if the queue had turned the workers away.
+   */
+  public CompletableFuture<Void> stop() {
+    return Futures.all(shards, ShardWorker::stop)
+        .thenAccept(all -> {})
+        .completeOnTimeout(null, visibility.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Stops, and waits as {@link #stop} describes. */
+  @Override
+  public void close() {
+    stop().join();
+  }
+}

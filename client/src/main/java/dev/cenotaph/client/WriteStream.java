@@ -1,0 +1,214 @@
+package dev.cenotaph.client;
+
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.WriteBatch;
+import dev.cenotaph.protocol.v1.WriteReply;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches the writes to one node onto one stream, which it opens again whenever it breaks.
+ *
+ * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
+ * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
+ * worth sending, or for the linger to pass, whichever is first.
+ *
+ * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
+ * the writes still queued here safe to retry. Callbacks run with no lock held.
+ */
+final class WriteStream {
+  private static final int WORTHWHILE_WRITES = 64;
+  private static final int WORTHWHILE_BYTES = 64 << 10;
+  private static final int MAX_BATCH_WRITES = 2048;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private final Connection connection;
+  private final Budget budget;
+  private final Ticker ticker;
+  private final long lingerNanos;
+  private final long deadlineNanos;
+  private final Outcome timedOut;
+  private final Deque<PendingWrite> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private @Nullable Call call;
+  private long reopenAtNanos = System.nanoTime();
+  private Outcome unsent;
+  private boolean closed;
+
+  WriteStream(Connection connection, Budget budget, Ticker ticker, ClientOptions options) {
+    this.connection = connection;
+    this.budget = budget;
+    this.ticker = ticker;
+    lingerNanos = options.linger().toNanos();
+    deadlineNanos = options.deadline().toNanos();
+    timedOut = new Outcome.Unknown(connection.node() + " did not answer in time");
+    unsent = new Outcome.Unreachable(connection.node() + " is not taking writes");
+  }
+
+  /** Queues a write whose room in the budget has been acquired. */
+  void send(PendingWrite pending) {
+    if (!enqueue(pending)) {
+      PendingWrite.deliver(List.of(pending.ending(Outcomes.CLOSED)), budget);
+    }
+  }
+
+  /** Ends overdue writes and sends lingering ones. Returns whether any write is left. */
+  boolean tick() {
+    List<PendingWrite> ended = new ArrayList<>();
+    boolean busy;
+    Call opening;
+    synchronized (this) {
+      long now = System.nanoTime();
+      expireQueued(now - deadlineNanos, unsent, ended);
+      if (call != null) {
+        call.sent.expire(now - deadlineNanos, timedOut, ended);
+      }
+      opening = advance(now);
+      busy = !queue.isEmpty() || (call != null && !call.sent.isEmpty());
+    }
+    open(opening);
+    PendingWrite.deliver(ended, budget);
+    return busy;
+  }
+
+  /** Ends the queued writes. Those already sent end when the connection is closed. */
+  void close() {
+    List<PendingWrite> ended = new ArrayList<>();
+    synchronized (this) {
+      closed = true;
+      expireQueued(System.nanoTime(), Outcomes.CLOSED, ended);
+    }
+    PendingWrite.deliver(ended, budget);
+  }
+
+  private boolean enqueue(PendingWrite pending) {
+    Call opening;
+    synchronized (this) {
+      if (closed) {
+        return false;
+      }
+      queue.add(pending);
+      queuedBytes += pending.write.bytes();
+      opening = advance(pending.queuedAtNanos);
+    }
+    open(opening);
+    ticker.wake();
+    return true;
+  }
+
+  /** Sends what is due, or returns a new call for the caller to open outside the lock. */
+  private @Nullable Call advance(long nowNanos) {
+    if (call != null) {
+      flush(call, nowNanos);
+      return null;
+    }
+    if (queue.isEmpty() || nowNanos - reopenAtNanos < 0) {
+      return null;
+    }
+    call = new Call();
+    return call;
+  }
+
+  private void open(@Nullable Call opening) {
+    if (opening == null) {
+      return;
+    }
+    connection.redial();
+    opening.rpc.start(opening, new Metadata());
+    opening.rpc.request(Integer.MAX_VALUE);
+    synchronized (this) {
+      opening.started = true;
+      flush(opening, System.nanoTime());
+    }
+  }
+
+  private void flush(Call on, long nowNanos) {
+    while (on.equals(call) && on.started && due(on, nowNanos) && on.rpc.isReady()) {
+      List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
+      WriteBatch.Builder batch = WriteBatch.newBuilder();
+      int bytes = 0;
+      while (!queue.isEmpty() && writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES) {
+        PendingWrite pending = queue.remove();
+        writes.add(pending);
+        batch.addWrites(pending.write.toMessage());
+        bytes += pending.write.bytes();
+      }
+      queuedBytes -= bytes;
+      batch.setFirstId(on.sent.add(writes.toArray(PendingWrite[]::new), nowNanos));
+      on.rpc.sendMessage(batch.build());
+    }
+  }
+
+  private boolean due(Call on, long nowNanos) {
+    return !queue.isEmpty()
+        && (!on.sent.awaitsReply()
+            || queue.size() >= WORTHWHILE_WRITES
+            || queuedBytes >= WORTHWHILE_BYTES
+            || nowNanos - queue.element().queuedAtNanos >= lingerNanos);
+  }
+
+  private void expireQueued(long queuedByNanos, Outcome outcome, List<PendingWrite> ended) {
+    while (!queue.isEmpty() && queue.element().queuedAtNanos - queuedByNanos <= 0) {
+      PendingWrite pending = queue.remove();
+      queuedBytes -= pending.write.bytes();
+      ended.add(pending.ending(outcome));
+    }
+  }
+
+  /** One life of the stream. */
+  private final class Call extends ClientCall.Listener<WriteReply> {
+    private final ClientCall<WriteBatch, WriteReply> rpc =
+        connection.channel().newCall(RowsGrpc.getWriteMethod(), CallOptions.DEFAULT);
+    private final SentWrites sent = new SentWrites();
+    private boolean started;
+
+    @Override
+    public void onReady() {
+      synchronized (WriteStream.this) {
+        flush(this, System.nanoTime());
+      }
+    }
+
+    @Override
+    public void onMessage(WriteReply reply) {
+      List<PendingWrite> ended = new ArrayList<>();
+      synchronized (WriteStream.this) {
+        for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
+          sent.answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);
+        }
+        for (Rejection rejection : reply.getRejectionsList()) {
+          sent.answer(rejection.getId(), 1, Outcomes.of(connection.node(), rejection), ended);
+        }
+        flush(this, System.nanoTime());
+      }
+      PendingWrite.deliver(ended, budget);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      String detail = Outcomes.describe(connection.node(), status);
+      List<PendingWrite> ended = new ArrayList<>();
+      synchronized (WriteStream.this) {
+        long now = System.nanoTime();
+        call = null;
+        reopenAtNanos = now + Connection.RECONNECT_GAP.toNanos();
+        if (Outcomes.barred(status) && !sent.everAnswered()) {
+          sent.expire(now, new Outcome.Invalid(detail), ended);
+          expireQueued(now, new Outcome.Invalid(detail), ended);
+        } else {
+          sent.expire(now, new Outcome.Unknown(detail), ended);
+          unsent = new Outcome.Unreachable(detail);
+        }
+      }
+      PendingWrite.deliver(ended, budget);
+    }
+  }
+}
