@@ -24,6 +24,11 @@ import java.util.Optional;
  * IllegalArgumentException}.
  */
 public interface RowEngine extends Closeable {
+  /** Opens the engine in a folder, which it creates if there is none. */
+  interface Opener {
+    RowEngine open(Path folder) throws IOException;
+  }
+
   void apply(List<Change> changes) throws IOException;
 
   /** See {@link dev.cenotaph.participant.Engine#sweep}. */

@@ -1,0 +1,196 @@
+package dev.cenotaph.engines;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.format.Checkpoint;
+import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.Target;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A store's data folder: a {@link RowEngine}, a redo journal that makes its sweeps durable without
+ * flushing it, and the place in the write log from which it rolls forward.
+ *
+ * <p>A redone sweep of every generation also removes the rows that the subject wrote after being
+ * reopened. They come back only if the log is replayed from before them. So a checkpoint takes its
+ * marker first and cuts the journal second, and puts every finished sweep before the cut, committed
+ * or not: whatever was applied after a sweep that will be redone lies beyond the marker.
+ *
+ * <p>A sweep that removed nothing is journalled too. The rows may have gone by a delete that the
+ * engine has not flushed, and that replay will refuse now that the subject is erased.
+ */
+public final class JournaledEngine implements Engine, Closeable {
+  private static final String ROWS = "rows";
+  private static final String JOURNAL = "sweeps";
+  private static final String CHECKPOINT = "checkpoint";
+  private static final int REDO_ROWS = 10_000;
+  private static final SweepJournal.Cut BEGINNING = new SweepJournal.Cut(1, Positions.NONE);
+
+  private final Path folder;
+  private final RowEngine rows;
+  private final SweepJournal journal;
+  private volatile LogMarker marker;
+
+  private JournaledEngine(Path folder, RowEngine rows, Checkpoint saved) throws IOException {
+    this.folder = folder;
+    this.rows = rows;
+    marker = markerOf(saved);
+    var start = new SweepJournal.Cut(saved.getFirstJournal(), Positions.from(saved.getProgress()));
+    journal = new SweepJournal(folder.resolve(JOURNAL), start, targets -> redo(rows, targets));
+  }
+
+  /**
+   * Opens or creates a data folder and redoes its journalled sweeps. The store must then replay its
+   * log from the {@link #marker} before it serves.
+   */
+  public static JournaledEngine open(Path folder, RowEngine.Opener opener) throws IOException {
+    DurableFiles.createFolder(folder);
+    Checkpoint saved = read(folder);
+    if (Files.exists(folder.resolve(CHECKPOINT)) && !Files.isDirectory(folder.resolve(ROWS))) {
+      throw new IOException(folder + " has lost its rows; empty it or restore a backup");
+    }
+    RowEngine rows = opener.open(folder.resolve(ROWS));
+    try {
+      return new JournaledEngine(folder, rows, saved);
+    } catch (IOException | RuntimeException e) {
+      rows.close();
+      throw e;
+    }
+  }
+
+  /** The marker of a data folder or backup that is not open. */
+  public static LogMarker markerOf(Path folder) throws IOException {
+    return markerOf(read(folder));
+  }
+
+  private static LogMarker markerOf(Checkpoint saved) {
+    return new LogMarker(saved.getLogId(), saved.getLogOffset());
+  }
+
+  /** For applying changes, reading and verifying. Everything else goes through this class. */
+  public RowEngine rows() {
+    return rows;
+  }
+
+  /** The last checkpoint's marker. After a crash, the log is needed from just beyond it. */
+  public LogMarker marker() {
+    return marker;
+  }
+
+  /** How much has been journalled since the last checkpoint began. A start must redo it all. */
+  public long journalBytes() {
+    return journal.bytes();
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    long[] removed = rows.sweep(targets, limit);
+    orHalt(() -> journal.add(targets));
+    return removed;
+  }
+
+  @Override
+  public void commit(Positions progress) {
+    orHalt(() -> journal.commit(progress));
+  }
+
+  @Override
+  public Positions progress() {
+    return journal.progress();
+  }
+
+  /**
+   * Flushes the engine and drops the journal that this makes needless. It blocks, so it is not for
+   * the engine loop. A failure may be a failed sync, after which the store must stop.
+   *
+   * @param applied how far the log had been applied before this call
+   */
+  public synchronized void checkpoint(LogMarker applied) throws IOException {
+    try {
+      SweepJournal.Cut cut = journal.cut();
+      rows.flush();
+      write(folder, applied, cut);
+      marker = applied;
+      journal.dropBefore(cut.nextFile());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * Fills a new folder with a backup that opens as a data folder. It blocks, so it is not for the
+   * engine loop. Sweeps that overlap it are not in its progress, so they are asked for again.
+   *
+   * @param applied how far the log had been applied before this call
+   */
+  public synchronized void snapshot(Path backup, LogMarker applied) throws IOException {
+    var start = new SweepJournal.Cut(BEGINNING.nextFile(), journal.progress());
+    DurableFiles.createFolder(backup);
+    rows.snapshot(backup.resolve(ROWS));
+    write(backup, applied, start);
+  }
+
+  /** Closes without a checkpoint. */
+  @Override
+  public synchronized void close() throws IOException {
+    try (rows) {
+      journal.close();
+    }
+  }
+
+  private static void redo(RowEngine rows, List<Target> targets) throws IOException {
+    List<Target> left = targets;
+    while (!left.isEmpty()) {
+      long[] removed = rows.sweep(left, REDO_ROWS);
+      left =
+          IntStream.range(0, removed.length)
+              .filter(i -> removed[i] >= REDO_ROWS)
+              .mapToObj(left::get)
+              .toList();
+    }
+  }
+
+  /** After a failed write or sync, a later commit could cover sweeps that the disk never got. */
+  private static void orHalt(Runnable write) {
+    try {
+      write.run();
+    } catch (UncheckedIOException e) {
+      Fatal.halt("Cannot write the sweep journal", e);
+    }
+  }
+
+  private static Checkpoint read(Path folder) throws IOException {
+    Path file = folder.resolve(CHECKPOINT);
+    if (!Files.exists(file)) {
+      return checkpointAt(LogMarker.NONE, BEGINNING);
+    }
+    ByteString body = Frames.next(ByteBuffer.wrap(Files.readAllBytes(file)));
+    if (body == null) {
+      throw new IOException(file + " is damaged; empty its folder or restore a backup");
+    }
+    return Checkpoint.parseFrom(body);
+  }
+
+  private static void write(Path folder, LogMarker marker, SweepJournal.Cut cut)
+      throws IOException {
+    DurableFiles.replace(folder.resolve(CHECKPOINT), Frames.encode(checkpointAt(marker, cut)));
+  }
+
+  private static Checkpoint checkpointAt(LogMarker marker, SweepJournal.Cut cut) {
+    return Checkpoint.newBuilder()
+        .setLogId(marker.logId())
+        .setLogOffset(marker.offset())
+        .setFirstJournal(cut.nextFile())
+        .setProgress(cut.progress().toMessage())
+        .build();
+  }
+}

@@ -1,0 +1,174 @@
+package dev.cenotaph.engines;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.format.JournalEntry;
+import dev.cenotaph.engines.format.SweptTarget;
+import dev.cenotaph.participant.Target;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The sweeps since the last checkpoint, and the progress that they support, in numbered files. Any
+ * prefix of it is consistent, because progress always follows the sweeps that it covers.
+ *
+ * <p>Like {@link Disk}, it throws {@link java.io.UncheckedIOException} once it is open.
+ */
+final class SweepJournal implements AutoCloseable {
+  private static final int TARGETS_PER_RECORD = 16_384;
+
+  /** Runs journalled sweeps again. */
+  interface Redo {
+    void sweep(List<Target> targets) throws IOException;
+  }
+
+  /** A boundary between two files, and the progress committed before it. */
+  record Cut(long nextFile, Positions progress) {}
+
+  private final Path folder;
+  private final Disk disk;
+
+  /** A set, because each chunk of a large subject names the same target. */
+  private final Set<Target> unwritten = new LinkedHashSet<>();
+
+  private Disk.File file;
+  private long fileNumber;
+  private Positions progress;
+
+  /** Redoes everything after the cut. A damaged record ends the journal. */
+  SweepJournal(Path folder, Cut start, Redo redo) throws IOException {
+    this.folder = folder;
+    disk = new FolderDisk(folder);
+    progress = start.progress();
+    fileNumber = start.nextFile();
+    dropBefore(fileNumber);
+    file = disk.open(name(fileNumber));
+    try {
+      long whole = load(redo);
+      while (whole == file.size() && exists(fileNumber + 1)) {
+        // A killed process may have left records that only the page cache holds.
+        file.sync();
+        file.close();
+        file = disk.open(name(++fileNumber));
+        whole = load(redo);
+      }
+      dropAfter(fileNumber);
+      file.truncate(whole);
+      file.sync();
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Notes sweeps that have finished. */
+  synchronized void add(List<Target> targets) {
+    for (Target target : targets) {
+      unwritten.add(target);
+      if (unwritten.size() == TARGETS_PER_RECORD) {
+        append(JournalEntry.newBuilder());
+      }
+    }
+  }
+
+  synchronized void commit(Positions newProgress) {
+    append(JournalEntry.newBuilder().setProgress(newProgress.toMessage()));
+    file.sync();
+    progress = newProgress;
+  }
+
+  synchronized Positions progress() {
+    return progress;
+  }
+
+  /** The bytes written since the last cut. */
+  synchronized long bytes() {
+    return file.size();
+  }
+
+  /**
+   * Starts a new file. Every sweep noted so far goes before the cut, committed or not. One thread
+   * at a time may call.
+   */
+  Cut cut() {
+    Disk.File next = disk.open(name(fileNumber + 1));
+    synchronized (this) {
+      if (!unwritten.isEmpty()) {
+        append(JournalEntry.newBuilder());
+      }
+      // Later commits sync only the new file, yet may cover these sweeps.
+      file.sync();
+      file.close();
+      file = next;
+      return new Cut(++fileNumber, progress);
+    }
+  }
+
+  /** Deletes the oldest first, so that a crash leaves no gap for the next call to stop at. */
+  void dropBefore(long number) {
+    long oldest = number;
+    while (exists(oldest - 1)) {
+      oldest--;
+    }
+    for (; oldest < number; oldest++) {
+      disk.delete(name(oldest));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    file.close();
+  }
+
+  private void dropAfter(long number) {
+    long newest = number;
+    while (exists(newest + 1)) {
+      newest++;
+    }
+    for (; newest > number; newest--) {
+      disk.delete(name(newest));
+    }
+  }
+
+  private void append(JournalEntry.Builder entry) {
+    for (Target target : unwritten) {
+      entry.addTargets(
+          SweptTarget.newBuilder()
+              .setSubject(target.subject())
+              .setThroughGeneration(target.throughGeneration()));
+    }
+    file.append(Frames.encode(entry.build()));
+    unwritten.clear();
+  }
+
+  /** Redoes the current file's whole records, and returns where they end. */
+  private long load(Redo redo) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(file.read(0, Math.toIntExact(file.size())));
+    for (ByteString body = Frames.next(bytes); body != null; body = Frames.next(bytes)) {
+      JournalEntry entry = JournalEntry.parseFrom(body);
+      redo.sweep(
+          entry.getTargetsList().stream()
+              .map(swept -> new Target(swept.getSubject(), swept.getThroughGeneration()))
+              .toList());
+      if (entry.hasProgress()) {
+        progress = Positions.from(entry.getProgress());
+      }
+    }
+    return bytes.position();
+  }
+
+  private boolean exists(long number) {
+    return Files.exists(folder.resolve(name(number)));
+  }
+
+  private static String name(long number) {
+    return "journal-" + number;
+  }
+}
