@@ -1,0 +1,92 @@
+package dev.cenotaph.launcher;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import com.sun.management.OperatingSystemMXBean;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The command line of a node's JVM, sized for a machine that it shares with the other nodes. */
+final class Jvm {
+  private static final String OPTIONS_VARIABLE = "CENOTAPH_NODE_OPTS";
+
+  // With the engines' native memory and the JVM's own, these keep a process under 3 GiB.
+  private static final long MAX_HEAP_MIB = 1792;
+  private static final long MAX_DIRECT_MIB = 512;
+  private static final long MIN_HEAP_MIB = 256;
+
+  /** The JVM and Netty size their thread pools by the cores that they see. */
+  private static final int MAX_CORES_SEEN = 4;
+
+  /** With more nodes a core than this, the optimising compiler starves the work itself. */
+  private static final int CROWDED_NODES_PER_CORE = 4;
+
+  private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
+
+  private Jvm() {}
+
+  /** Options later in the command win, so {@code extra} can override any of the defaults. */
+  static List<String> command(Layout layout, String node, List<String> extra) {
+    NodeFolder folder = layout.folder(node);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(sizing(layout.nodes().size()));
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    // Updates to the shared statistics file can stall a collection behind the disk's write-back.
+    command.add("-XX:+PerfDisableSharedMem");
+    command.add("-Djava.io.tmpdir=" + folder.temporary());
+    if (Runtime.version().feature() >= FIRST_JAVA_TO_WARN_OF_UNSAFE) {
+      command.add("--enable-native-access=ALL-UNNAMED");
+      command.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    Splitter.on(' ')
+        .omitEmptyStrings()
+        .split(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
+        .forEach(command::add);
+    command.addAll(List.of("-cp", classPath()));
+    command.addAll(extra);
+    command.addAll(List.of(mainClass(layout.spec(node)), folder.config().toString()));
+    return command;
+  }
+
+  private static List<String> sizing(int nodes) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    int seen = Math.min(cores, MAX_CORES_SEEN);
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    // A third of the machine is left for native memory and the page cache.
+    long heapMib = Longs.constrainToRange(memoryMib * 2 / 3 / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xms" + heapMib / 8 + "m",
+                "-Xmx" + heapMib + "m",
+                "-XX:MaxDirectMemorySize=" + MAX_DIRECT_MIB + "m",
+                "-XX:ActiveProcessorCount=" + seen,
+                "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + seen,
+                "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + seen));
+    options.addAll(
+        nodes > cores * CROWDED_NODES_PER_CORE
+            ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+    return options;
+  }
+
+  private static String mainClass(NodeSpec node) {
+    return node.store() == null
+        ? "dev.cenotaph.authority.AuthorityMain"
+        : "dev.cenotaph.store.StoreMain";
+  }
+
+  private static String classPath() {
+    return Splitter.on(File.pathSeparator)
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/** The folder of a cluster on this machine: {@code cluster.json}, and a folder for each node. */
+public record Layout(Path dir, ClusterFile cluster) {
+  /** From DIR/nodes down to a file in a node's data folder. */
+  private static final int DATA_DEPTH = 3;
+
+  public static Path clusterFile(Path dir) {
+    return dir.resolve("cluster.json");
+  }
+
+  public static boolean exists(Path dir) {
+    return Files.exists(clusterFile(dir));
+  }
+
+  /** Lays out a new cluster, with new tokens, in a folder that holds none. */
+  public static Layout create(Path dir, Plan plan) throws IOException {
+    checkArgument(!exists(dir), "%s already holds a cluster", dir);
+    checkArgument(!Files.isRegularFile(dir), "%s is a file, not a folder", dir);
+    checkArgument(
+        !holdsData(dir),
+        "%s holds nodes' data but no cluster.json; put that file back, or use another folder",
+        dir);
+    // Checked first, because a cluster keeps its ports once they are written down.
+    int count = Ports.needed(plan.topology());
+    OptionalInt taken = Ports.firstTaken(plan.basePort(), count);
+    if (taken.isPresent()) {
+      throw new IOException(
+          "Port %d is in use or not allowed, and the cluster needs %d to %d; choose another base port"
+              .formatted(taken.getAsInt(), plan.basePort(), plan.basePort() + count - 1));
+    }
+    DurableFiles.createFolder(dir);
+    new LayoutWriter(dir.toRealPath(), plan).write();
+    return open(dir);
+  }
+
+  /** Opens the folder of a cluster that was laid out earlier. */
+  public static Layout open(Path dir) throws IOException {
+    checkArgument(exists(dir), "%s holds no cluster; \"cenotaph up\" creates one", dir);
+    Layout layout = new Layout(dir.toRealPath(), ClusterFile.read(clusterFile(dir)));
+    // The paths inside are absolute, so the nodes of a copy would run on the original's data.
+    NodeSpec first = layout.cluster().nodes().get(0);
+    checkArgument(
+        layout.folder(first.name()).pidFile().equals(Path.of(first.pidFile())),
+        "The cluster in %s was moved or copied from elsewhere: it names %s",
+        dir,
+        first.pidFile());
+    return layout;
+  }
+
+  private static boolean holdsData(Path dir) throws IOException {
+    Path nodes = NodeFolder.parent(dir);
+    if (!Files.isDirectory(nodes)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.walk(nodes, DATA_DEPTH)) {
+      return files.anyMatch(file -> nodes.relativize(file).getNameCount() == DATA_DEPTH);
+    }
+  }
+
+  /** The names of all nodes, the authority's first. */
+  public List<String> nodes() {
+    return cluster.nodes().stream().map(NodeSpec::name).toList();
+  }
+
+  public NodeSpec spec(String node) {
+    return cluster.map().node(node);
+  }
+
+  public NodeFolder folder(String node) {
+    return NodeFolder.of(dir, spec(node).name());
+  }
+
+  public NodeConfig config(String node) {
+    return NodeConfig.read(folder(node).config());
+  }
+
+  public Topology topology() {
+    return new Topology(cluster.map().authority().size(), cluster.stores());
+  }
+
+  public int basePort() {
+    return URI.create(cluster.nodes().get(0).http()).getPort();
+  }
+}

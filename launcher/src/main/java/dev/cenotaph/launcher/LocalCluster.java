@@ -1,0 +1,134 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * Starts and stops the processes of a cluster on this machine. Each is a detached JVM on this JVM's
+ * class path, which must hold the authority and store modules. Any thread may call.
+ */
+public final class LocalCluster {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_GRACE = Duration.ofSeconds(15);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final Layout layout;
+  private final ImmutableMap<String, LocalNode> nodes;
+
+  private LocalCluster(Layout layout, Function<String, List<String>> command) {
+    this.layout = layout;
+    nodes =
+        layout.nodes().stream()
+            .collect(
+                toImmutableMap(
+                    name -> name, name -> new LocalNode(layout, name, () -> command.apply(name))));
+  }
+
+  public static LocalCluster of(Layout layout) {
+    return of(layout, node -> List.of());
+  }
+
+  /** Asks {@code jvmOptions}, at each start of a node, for options that override the defaults. */
+  public static LocalCluster of(Layout layout, Function<String, List<String>> jvmOptions) {
+    return running(layout, node -> Jvm.command(layout, node, jvmOptions.apply(node)));
+  }
+
+  /** A cluster of other programs. A command's last argument must be the node's node.json. */
+  public static LocalCluster running(Layout layout, Function<String, List<String>> command) {
+    return new LocalCluster(layout, command);
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public LocalNode node(String name) {
+    return Objects.requireNonNull(nodes.get(layout.spec(name).name()));
+  }
+
+  public List<LocalNode> nodes() {
+    return nodes.values().asList();
+  }
+
+  /**
+   * Starts every node that is not running, and returns when all serve. If that fails, or this JVM
+   * is told to end meanwhile, the nodes that it started are killed.
+   */
+  public void up() throws IOException {
+    try (Startup startup = new Startup()) {
+      for (LocalNode node : nodes()) {
+        startup.start(node);
+      }
+      awaitReady(nodes());
+      startup.succeed();
+    }
+  }
+
+  /** Waits until the node serves. If it dies or never does, throws with its last words. */
+  public void awaitReady(String node) throws IOException {
+    awaitReady(List.of(node(node)));
+  }
+
+  private static void awaitReady(Collection<LocalNode> nodes) throws IOException {
+    Stopwatch waited = Stopwatch.createStarted();
+    List<LocalNode> waiting = new ArrayList<>(nodes);
+    while (!waiting.isEmpty()) {
+      // Only one node is probed at a time, which leaves a small machine's cores to the nodes.
+      if (waiting.get(0).isReady()) {
+        waiting.remove(0);
+        continue;
+      }
+      for (LocalNode node : nodes) {
+        if (!node.isRunning()) {
+          throw failure(node, "stopped");
+        }
+      }
+      if (waited.elapsed().compareTo(READY_TIMEOUT) > 0) {
+        throw failure(waiting.get(0), "was not ready after " + READY_TIMEOUT.toSeconds() + " s");
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+
+  private static IOException failure(LocalNode node, String what) throws IOException {
+    return new IOException(
+        "%s %s. The end of %s:%n%s"
+            .formatted(node.name(), what, node.folder().output(), node.lastWords()));
+  }
+
+  /** Asks one node to stop, and kills it if it has not within 15 s. */
+  public void stop(String node) {
+    stop(List.of(node(node)));
+  }
+
+  private static void stop(List<LocalNode> nodes) {
+    nodes.forEach(LocalNode::askToStop);
+    Stopwatch waited = Stopwatch.createStarted();
+    while (nodes.stream().anyMatch(LocalNode::isRunning)
+        && waited.elapsed().compareTo(STOP_GRACE) < 0) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    nodes.forEach(LocalNode::kill);
+  }
+
+  /** Stops every node: the stores first, so that they can still reach the authority as they end. */
+  public void down() {
+    stop(nodes().stream().filter(node -> layout.spec(node.name()).store() != null).toList());
+    stop(nodes());
+  }
+
+  /** Kills every node at once, for a cluster that is about to be thrown away. */
+  public void killAll() {
+    nodes().parallelStream().forEach(LocalNode::kill);
+  }
+}

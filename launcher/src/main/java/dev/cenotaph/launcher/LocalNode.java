@@ -1,0 +1,172 @@
+package dev.cenotaph.launcher;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Io;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** One node's process on this machine. It is found by its pid file, whoever started it. */
+public final class LocalNode {
+  private static final Duration EXIT_POLL = Duration.ofMillis(10);
+  private static final int PROBE_TIMEOUT_MS = 2000;
+  private static final int LAST_WORDS_BYTES = 3000;
+
+  private final Layout layout;
+  private final String name;
+  private final NodeFolder folder;
+  private final Supplier<List<String>> command;
+  private volatile long outputStart;
+
+  LocalNode(Layout layout, String name, Supplier<List<String>> command) {
+    this.layout = layout;
+    this.name = name;
+    this.command = command;
+    folder = layout.folder(name);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public NodeFolder folder() {
+    return folder;
+  }
+
+  /** Starts the process in the background, and returns false if it was running already. */
+  public synchronized boolean start() throws IOException {
+    try (FileChannel turn = FileChannel.open(folder.path().resolve("start.lock"), CREATE, WRITE)) {
+      turn.lock();
+      if (isRunning()) {
+        return false;
+      }
+      MoreFiles.deleteDirectoryContents(
+          Files.createDirectories(folder.temporary()), RecursiveDeleteOption.ALLOW_INSECURE);
+      outputStart = folder.output().toFile().length();
+      // In a session of its own, the node outlives the terminal and ignores its Ctrl-C.
+      List<String> detached = new ArrayList<>(List.of("setsid"));
+      detached.addAll(command.get());
+      ProcessBuilder builder =
+          new ProcessBuilder(detached)
+              .directory(folder.path().toFile())
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.appendTo(folder.output().toFile()));
+      // By default glibc keeps up to eight arenas a core, each holding on to freed memory.
+      builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+      Process process = builder.start();
+      try {
+        DurableFiles.replace(folder.pidFile(), (process.pid() + "\n").getBytes(US_ASCII));
+      } catch (IOException e) {
+        process.destroyForcibly();
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  /** The process's id, unless it has ended or the id has since gone to another process. */
+  public OptionalLong pid() {
+    Long pid = Longs.tryParse(Io.call(this::readPidFile).strip());
+    return pid != null && Proc.runsWith(pid, folder.config().toString())
+        ? OptionalLong.of(pid)
+        : OptionalLong.empty();
+  }
+
+  private String readPidFile() throws IOException {
+    try {
+      return Files.readString(folder.pidFile());
+    } catch (NoSuchFileException e) {
+      return "";
+    }
+  }
+
+  /** Whether the process exists; a paused one does. */
+  public boolean isRunning() {
+    return pid().isPresent();
+  }
+
+  /** Whether {@code /readyz} answers 200, from this cluster and not a stranger on the port. */
+  public boolean isReady() {
+    try {
+      URI readyz = URI.create(layout.spec(name).http() + "/readyz");
+      HttpURLConnection probe = (HttpURLConnection) readyz.toURL().openConnection(Proxy.NO_PROXY);
+      probe.setConnectTimeout(PROBE_TIMEOUT_MS);
+      probe.setReadTimeout(PROBE_TIMEOUT_MS);
+      try (InputStream body = probe.getInputStream()) {
+        return new String(body.readAllBytes(), UTF_8).contains(layout.cluster().clusterId());
+      }
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  /** Sends SIGKILL, and returns once the process has let go of its files and ports. */
+  public void kill() {
+    pid().stream().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+    while (isRunning()) {
+      Uninterruptibles.sleepUninterruptibly(EXIT_POLL);
+    }
+    Io.run(() -> Files.deleteIfExists(folder.pidFile()));
+  }
+
+  public void pause() {
+    signal("STOP");
+  }
+
+  public void resume() {
+    signal("CONT");
+  }
+
+  void askToStop() {
+    signal("TERM");
+    resume();
+  }
+
+  private void signal(String signal) {
+    pid()
+        .ifPresent(
+            pid ->
+                Io.call(
+                        () ->
+                            new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pid)
+                                .redirectError(Redirect.DISCARD)
+                                .start())
+                    .onExit()
+                    .join());
+  }
+
+  /** The end of what the process has printed since it was started. */
+  public String lastWords() throws IOException {
+    if (!Files.exists(folder.output())) {
+      return "";
+    }
+    long from = Math.max(outputStart, Files.size(folder.output()) - LAST_WORDS_BYTES);
+    return MoreFiles.asByteSource(folder.output())
+        .slice(from, LAST_WORDS_BYTES)
+        .asCharSource(UTF_8)
+        .read()
+        .strip();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** How many authority nodes a cluster has, and which stores. */
+public record Topology(int authorityNodes, List<StoreSpec> stores) {
+  static final int DEFAULT_AUTHORITY_NODES = 3;
+
+  public Topology {
+    checkArgument(
+        authorityNodes == 3 || authorityNodes == 5,
+        "authority_nodes must be 3 or 5, not %s",
+        authorityNodes);
+    checkArgument(!stores.isEmpty(), "a cluster needs at least one store");
+    Set<String> names = new HashSet<>();
+    for (StoreSpec store : stores) {
+      checkArgument(names.add(store.name()), "two stores are named %s", store.name());
+    }
+    stores = List.copyOf(stores);
+  }
+
+  /** Three authority nodes and the 14 standard stores, with one node each. */
+  public static Topology standard() {
+    return standard(DEFAULT_AUTHORITY_NODES, Map.of());
+  }
+
+  /** The 14 standard stores. Those in {@code shards}, and their replicas, have that many nodes. */
+  public static Topology standard(int authorityNodes, Map<String, Integer> shards) {
+    return new TopologyFile(authorityNodes, null, shards).resolve();
+  }
+
+  /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
+  public static Topology read(Path file) {
+    TopologyFile written = Json.read(file, TopologyFile.class);
+    try {
+      return written.resolve();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+}

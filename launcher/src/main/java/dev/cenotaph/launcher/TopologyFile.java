@@ -1,0 +1,101 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topology as people write it: every field is optional, and a replica takes after its primary.
+ */
+record TopologyFile(
+    @Nullable Integer authorityNodes,
+    @Nullable List<Store> stores,
+    @Nullable Map<String, Integer> shards) {
+  private static final int MAX_SHARDS = 1024;
+
+  record Store(String name, @Nullable StoreKind kind, @Nullable String primary) {
+    Store {
+      checkArgument(name != null, "a store needs a name");
+    }
+  }
+
+  private static final List<Store> STANDARD =
+      List.of(
+          new Store("ledger", StoreKind.KEY_VALUE, null),
+          new Store("worker-payments", StoreKind.KEY_VALUE, null),
+          new Store("worker-statements", StoreKind.KEY_VALUE, null),
+          new Store("worker-notices", StoreKind.KEY_VALUE, null),
+          new Store("documents", StoreKind.BLOB, null),
+          new Store("search", StoreKind.SEARCH, null),
+          new Store("warehouse", StoreKind.APPEND_LOG, null),
+          new Store("queue-payments", StoreKind.QUEUE, null),
+          new Store("queue-statements", StoreKind.QUEUE, null),
+          new Store("queue-notices", StoreKind.QUEUE, null),
+          new Store("ledger-replica-a", null, "ledger"),
+          new Store("ledger-replica-b", null, "ledger"),
+          new Store("documents-replica", null, "documents"),
+          new Store("warehouse-replica", null, "warehouse"));
+
+  Topology resolve() {
+    checkArgument(listed().stream().allMatch(Objects::nonNull), "stores holds a null");
+    counts()
+        .forEach(
+            (name, count) -> {
+              named(name, "shards");
+              checkArgument(
+                  count != null && count >= 1 && count <= MAX_SHARDS,
+                  "shards.%s must be 1 to %s, not %s",
+                  name,
+                  MAX_SHARDS,
+                  count);
+            });
+    return new Topology(
+        requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
+        listed().stream().map(this::resolve).toList());
+  }
+
+  private StoreSpec resolve(Store store) {
+    String name = store.name();
+    Store source = store.primary() == null ? store : named(store.primary(), "replica " + name);
+    checkArgument(
+        source.primary() == null, "%s cannot follow %s, which is a replica", name, source.name());
+    StoreKind kind = source.kind();
+    if (kind == null) {
+      throw new IllegalArgumentException(
+          "store " + source.name() + " needs a kind: key-value, append-log, blob, search or queue");
+    }
+    int count = counts().getOrDefault(source.name(), 1);
+    checkArgument(
+        requireNonNullElse(store.kind(), kind) == kind
+            && counts().getOrDefault(name, count) == count,
+        "replica %s must have the kind and the number of shards of %s",
+        name,
+        source.name());
+    return new StoreSpec(name, kind, count, store.primary());
+  }
+
+  private Store named(String name, String by) {
+    return listed().stream()
+        .filter(store -> store.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "%s names \"%s\", but the stores are %s"
+                        .formatted(by, name, listed().stream().map(Store::name).toList())));
+  }
+
+  private List<Store> listed() {
+    return requireNonNullElse(stores, STANDARD);
+  }
+
+  private Map<String, Integer> counts() {
+    return requireNonNullElse(shards, Map.of());
+  }
+}
