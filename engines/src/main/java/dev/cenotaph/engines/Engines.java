@@ -1,13 +1,18 @@
 package dev.cenotaph.engines;
 
+import dev.cenotaph.engines.kv.KeyValueEngine;
+import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.protocol.config.StoreKind;
 
 /** The engine behind each kind of store. */
 public final class Engines {
   private Engines() {}
 
-  @SuppressWarnings("DoNotCallSuggester")
   public static RowEngine.Opener of(StoreKind kind) {
-    throw new UnsupportedOperationException("No engine is built yet for " + kind);
+    return switch (kind) {
+      case KEY_VALUE -> KeyValueEngine::new;
+      case QUEUE -> QueueEngine::new;
+      default -> throw new UnsupportedOperationException("No engine is built yet for " + kind);
+    };
   }
 }

@@ -1,0 +1,126 @@
+package dev.cenotaph.engines.kv;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One row for each subject and key, in RocksDB. An entry's key is made by {@link RowKeys}, and its
+ * value is the row's generation, offset and bytes.
+ *
+ * <p>Writes and deletes never read. Replayed in order over newer rows, they end at the same state.
+ */
+public final class KeyValueEngine implements RowEngine {
+  private static final Rocks.Family ROWS = new Rocks.Family("rows-1", Rocks.Layout.BY_SUBJECT);
+  private static final int HEADER_BYTES = 2 * Long.BYTES;
+  private static final Listing LISTING =
+      new Listing(entry -> decode(entry.key(), entry.value()), RowKeys::cursor);
+
+  private final Rocks rocks;
+  private final Table rows;
+  private final Batch batch;
+  private final Sweeper sweeper;
+
+  public KeyValueEngine(Path folder) throws IOException {
+    rocks = new Rocks(folder, List.of(ROWS));
+    rows = rocks.table(ROWS);
+    batch = rocks.newBatch();
+    sweeper = new Sweeper(rows, batch, entry -> {});
+  }
+
+  @Override
+  public void apply(List<Change> changes) throws IOException {
+    rocks.call(
+        () -> {
+          batch.begin();
+          for (Change change : changes) {
+            if (change instanceof Change.Put put) {
+              add(put);
+            } else if (change instanceof Change.Delete delete) {
+              batch.delete(rows, RowKeys.of(delete.subject(), delete.key()));
+            }
+          }
+          batch.write();
+          return true;
+        });
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    return rocks.call(() -> sweeper.sweep(targets, limit));
+  }
+
+  @Override
+  public void flush() throws IOException {
+    rocks.flush();
+  }
+
+  @Override
+  public void snapshot(Path folder) throws IOException {
+    rocks.snapshot(folder);
+  }
+
+  @Override
+  public Verifier verifier() {
+    return new KeyValueVerifier(rocks, rows);
+  }
+
+  @Override
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+    byte[] entry = RowKeys.of(subject, key);
+    return rocks
+        .call(() -> Optional.ofNullable(rows.get(entry)))
+        .map(value -> decode(entry, value))
+        .filter(row -> filter.shows(subject, row.generation()));
+  }
+
+  @Override
+  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
+    return rocks.call(() -> LISTING.ofSubject(rows, subject, cursor, limit, filter));
+  }
+
+  @Override
+  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    return rocks.call(() -> LISTING.from(rows, RowKeys.resume(new byte[0], cursor), limit, filter));
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    batch.close();
+  }
+
+  private void add(Change.Put put) throws IOException, RocksDBException {
+    ByteString bytes = put.value().load();
+    bytes.copyTo(
+        batch.value(HEADER_BYTES + bytes.size()).putLong(put.generation()).putLong(put.offset()));
+    batch.put(rows, RowKeys.of(put.subject(), put.key()));
+    sweeper.written(put.subject(), put.generation());
+  }
+
+  private static StoredRow decode(byte[] entry, byte[] value) {
+    ByteBuffer header = ByteBuffer.wrap(value);
+    ByteString bytes =
+        UnsafeByteOperations.unsafeWrap(value, HEADER_BYTES, value.length - HEADER_BYTES);
+    return new StoredRow(
+        header.getLong(Long.BYTES),
+        RowKeys.subject(entry),
+        header.getLong(0),
+        RowKeys.key(entry),
+        new Value.InMemory(bytes),
+        0);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.cenotaph.engines.kv;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.cenotaph.core.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.util.Environment;
+
+/**
+ * A RocksDB database with no write-ahead log. Its tables are flushed together, so a crash keeps all
+ * of a {@link Batch} or none.
+ */
+public final class Rocks implements AutoCloseable {
+  /** How a table's keys arrive and are read. */
+  public enum Layout {
+    /** Keys made by {@link RowKeys}. */
+    BY_SUBJECT,
+    /** Keys that mostly rise. */
+    IN_ORDER
+  }
+
+  /** A table. Its name ends with the version of its format. */
+  public record Family(String name, Layout layout) {}
+
+  /** Work on the tables. */
+  public interface Work<T> {
+    T run() throws RocksDBException, IOException;
+  }
+
+  private final List<Family> families;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final Tuning tuning;
+  private final RocksDB db;
+
+  /** Using a closed native object would crash the process. */
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  public Rocks(Path folder, List<Family> families) throws IOException {
+    this.families = families;
+    DurableFiles.createFolder(folder);
+    loadLibrary(folder);
+    checkFormat(folder, families);
+    tuning = new Tuning();
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (Family family : families) {
+      descriptors.add(
+          new ColumnFamilyDescriptor(
+              family.name().getBytes(US_ASCII), tuning.table(family.layout())));
+    }
+    descriptors.add(
+        new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.table(Layout.IN_ORDER)));
+    try {
+      db = RocksDB.open(tuning.database, folder.toString(), descriptors, handles);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The table, for use inside {@link #call}. */
+  public Table table(Family family) {
+    return new Table(db, handles.get(families.indexOf(family)), tuning);
+  }
+
+  /** A batch to fill and write, as often as needed, on one thread and inside {@link #call}. */
+  public Batch newBatch() {
+    return new Batch(db, tuning);
+  }
+
+  /** Runs work while the database cannot close. */
+  public <T> T call(Work<T> work) throws IOException {
+    inUse.readLock().lock();
+    try {
+      if (closed) {
+        throw new IOException("The engine is closed");
+      }
+      return work.run();
+    } catch (RocksDBException e) {
+      throw new IOException("RocksDB failed: " + e.getMessage(), e);
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  public void flush() throws IOException {
+    call(
+        () -> {
+          try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+            db.flush(options, handles);
+          }
+          return true;
+        });
+  }
+
+  /** Flushes, and hard-links the table files into a new folder. */
+  public void snapshot(Path folder) throws IOException {
+    Path parent = Objects.requireNonNull(folder.toAbsolutePath().getParent());
+    DurableFiles.createFolder(parent);
+    // RocksDB insists on creating the folder itself. This removes only an empty one.
+    Files.deleteIfExists(folder);
+    call(
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(folder.toString());
+          }
+          return true;
+        });
+    DurableFiles.sync(parent);
+  }
+
+  /** Waits for calls in progress, and drops what has not been flushed. */
+  @Override
+  public void close() {
+    inUse.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        handles.forEach(ColumnFamilyHandle::close);
+        db.close();
+        tuning.close();
+      }
+    } finally {
+      inUse.writeLock().unlock();
+    }
+  }
+
+  /**
+   * Left alone, RocksDB unpacks 17 MB under a random temporary name, which every killed process
+   * leaves behind. Here it has a fixed name, and is unlinked as soon as it is mapped.
+   */
+  private static void loadLibrary(Path folder) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(folder.toAbsolutePath().toString());
+    Files.deleteIfExists(folder.resolve(Environment.getJniLibraryFileName("rocksdb")));
+    RocksDB.loadLibrary();
+  }
+
+  private static void checkFormat(Path folder, List<Family> families) throws IOException {
+    if (!Files.exists(folder.resolve("CURRENT"))) {
+      return;
+    }
+    List<String> known = families.stream().map(Family::name).toList();
+    try (Options options = new Options()) {
+      for (byte[] bytes : RocksDB.listColumnFamilies(options, folder.toString())) {
+        String name = new String(bytes, US_ASCII);
+        if (!name.equals("default") && !known.contains(name)) {
+          throw new IOException(
+              "%s holds the format %s, but this engine and release read only %s"
+                  .formatted(folder, name, known));
+        }
+      }
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
+    }
+  }
+}

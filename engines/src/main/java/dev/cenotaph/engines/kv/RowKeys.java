@@ -1,0 +1,82 @@
+package dev.cenotaph.engines.kv;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+
+/**
+ * Keys that keep a subject's entries together: a hash of the subject, the subject, a zero, the row
+ * key and a zero. No id holds a zero. The hash gives Bloom filters the fixed-length prefix that
+ * they need; subjects that share one still have different keys.
+ */
+public final class RowKeys {
+  static final int HASH_BYTES = Long.BYTES;
+
+  private RowKeys() {}
+
+  /** What all of the subject's keys begin with. */
+  public static byte[] prefix(String subject) {
+    return start(subject, 0).array();
+  }
+
+  public static byte[] of(String subject, String key) {
+    return start(subject, key.length() + 1).put(key.getBytes(US_ASCII)).array();
+  }
+
+  public static String subject(byte[] entry) {
+    return new String(entry, HASH_BYTES, zeroFrom(entry, HASH_BYTES) - HASH_BYTES, US_ASCII);
+  }
+
+  public static String key(byte[] entry) {
+    int start = zeroFrom(entry, HASH_BYTES) + 1;
+    return new String(entry, start, zeroFrom(entry, start) - start, US_ASCII);
+  }
+
+  /** The lowest key above this one. */
+  static byte[] after(byte[] entry) {
+    return Arrays.copyOf(entry, entry.length + 1);
+  }
+
+  static boolean startsWith(byte[] entry, byte[] prefix) {
+    return entry.length >= prefix.length
+        && Arrays.equals(entry, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  /** The cursor that continues after an entry. It gives the entry's key away. */
+  public static String cursor(byte[] entry) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(entry);
+  }
+
+  /** Where a listing of the keys with this prefix starts or continues. */
+  public static byte[] resume(byte[] prefix, String cursor) {
+    if (cursor.isEmpty()) {
+      return prefix;
+    }
+    byte[] entry = Base64.getUrlDecoder().decode(cursor);
+    if (entry.length <= HASH_BYTES
+        || !startsWith(entry, prefix)
+        || !startsWith(entry, prefix(subject(entry)))) {
+      throw new IllegalArgumentException("The cursor is not from this listing");
+    }
+    return after(entry);
+  }
+
+  private static ByteBuffer start(String subject, int spareBytes) {
+    byte[] id = subject.getBytes(US_ASCII);
+    return ByteBuffer.allocate(HASH_BYTES + id.length + 1 + spareBytes)
+        .putLong(Hashing.farmHashFingerprint64().hashBytes(id).asLong())
+        .put(id)
+        .put((byte) 0);
+  }
+
+  private static int zeroFrom(byte[] entry, int start) {
+    int end = start;
+    while (end < entry.length && entry[end] != 0) {
+      end++;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.cenotaph.engines.kv;
+
+import java.nio.ByteBuffer;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** Steps through a table's entries as they were when it was made. */
+public final class Scanner implements AutoCloseable {
+  private final RocksIterator entries;
+  private final byte[] head = new byte[Long.BYTES];
+  private byte[] prefix = {};
+  private byte[] key = {};
+
+  Scanner(RocksIterator entries) {
+    this.entries = entries;
+  }
+
+  /** Goes to the first entry at or after {@code from}, and says if it has the prefix. */
+  public boolean seek(byte[] prefix, byte[] from) throws RocksDBException {
+    this.prefix = prefix;
+    entries.seek(from);
+    return arrive();
+  }
+
+  /** Goes to the next entry, and says if it still has the prefix. */
+  public boolean next() throws RocksDBException {
+    entries.next();
+    return arrive();
+  }
+
+  public byte[] key() {
+    return key;
+  }
+
+  public byte[] value() {
+    return entries.value();
+  }
+
+  /** The first eight bytes of the value, without copying the rest. */
+  public long leadingLong() {
+    entries.value(head);
+    return ByteBuffer.wrap(head).getLong();
+  }
+
+  /** Takes in what has been written since. A seek must follow. */
+  void refresh() throws RocksDBException {
+    entries.refresh();
+  }
+
+  @Override
+  public void close() {
+    entries.close();
+  }
+
+  private boolean arrive() throws RocksDBException {
+    if (!entries.isValid()) {
+      // A read error must never pass for the end of the rows.
+      entries.status();
+      return false;
+    }
+    key = entries.key();
+    return RowKeys.startsWith(key, prefix);
+  }
+}

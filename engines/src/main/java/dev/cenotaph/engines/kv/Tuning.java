@@ -1,0 +1,102 @@
+package dev.cenotaph.engines.kv;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksObject;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One database's RocksDB options. Its memory is the cache, which also holds indexes and filters,
+ * and up to {@link #MEMTABLES} memtables a table. None of it is taken before it is needed.
+ */
+final class Tuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final long CACHE_BYTES = 384 * MIB;
+  private static final long MEMTABLE_BYTES = 64 * MIB;
+  private static final int MEMTABLES = 4;
+
+  private final Deque<RocksObject> owned = new ArrayDeque<>();
+  private final Cache cache = own(new LRUCache(CACHE_BYTES, 4, false, 0.75));
+
+  final DBOptions database =
+      own(new DBOptions())
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          .setAtomicFlush(true)
+          .setAvoidFlushDuringShutdown(true)
+          .setAllowConcurrentMemtableWrite(false)
+          .setMaxBackgroundJobs(6)
+          // A steady trickle, so that the write log's syncs never queue behind a whole table file.
+          .setBytesPerSync(MIB)
+          .setAllowFAllocate(false)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setStatsDumpPeriodSec(0)
+          .setMaxLogFileSize(4 * MIB)
+          .setKeepLogFileNum(2);
+
+  final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
+  final ReadOptions oneSubject = own(new ReadOptions()).setPrefixSameAsStart(true);
+  final ReadOptions wholeTable = own(new ReadOptions()).setTotalOrderSeek(true).setFillCache(false);
+
+  ColumnFamilyOptions table(Rocks.Layout layout) {
+    ColumnFamilyOptions options =
+        own(new ColumnFamilyOptions())
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMaxWriteBufferNumber(MEMTABLES)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setLevel0SlowdownWritesTrigger(48)
+            .setLevel0StopWritesTrigger(64);
+    BlockBasedTableConfig blocks =
+        new BlockBasedTableConfig()
+            .setBlockSize(16 << 10)
+            .setBlockCache(cache)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    if (layout == Rocks.Layout.BY_SUBJECT) {
+      blocks
+          .setFilterPolicy(own(new BloomFilter(14)))
+          .setPartitionFilters(true)
+          .setWholeKeyFiltering(false);
+      options
+          .useFixedLengthPrefixExtractor(RowKeys.HASH_BYTES)
+          .setMemtablePrefixBloomSizeRatio(0.02);
+      tiered(options);
+    }
+    return options.setTableFormatConfig(blocks);
+  }
+
+  /** Keys arrive at random, so levelled compaction would rewrite each row many more times. */
+  private void tiered(ColumnFamilyOptions options) {
+    options
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setNumLevels(24)
+        .setTargetFileSizeBase(256 * MIB)
+        .setLevel0FileNumCompactionTrigger(12)
+        .setCompactionOptionsUniversal(
+            own(new CompactionOptionsUniversal()).setSizeRatio(20).setMinMergeWidth(4));
+  }
+
+  private <T extends RocksObject> T own(T object) {
+    owned.push(object);
+    return object;
+  }
+
+  @Override
+  public void close() {
+    owned.forEach(RocksObject::close);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.cenotaph.engines.queue;
+
+import com.google.common.primitives.Longs;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.Batch;
+import dev.cenotaph.engines.kv.PageBuilder;
+import dev.cenotaph.engines.kv.RowKeys;
+import dev.cenotaph.engines.kv.Scanner;
+import dev.cenotaph.engines.kv.Sweeper;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import java.io.IOException;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Moves a queue's jobs between waiting, taken, dead and gone, on the engine loop.
+ *
+ * <p>First deliveries follow a cursor that passes each id once, so finished jobs' tombstones all
+ * lie behind it. They rewrite no record: one saved mark says how far they have got.
+ */
+final class Dispatcher {
+  private static final byte[] EVERY_KEY = {};
+  private static final byte[] DELIVERED_THROUGH = {1};
+  private static final long NONE_WAITING = Long.MAX_VALUE;
+
+  private final JobTables tables;
+  private final Batch batch;
+  private final Sweeper sweeper;
+  private final Leases leases = new Leases();
+
+  /** Every job with a lower id is taken, dead or erased. */
+  private long cursor = 1;
+
+  private volatile long deliveredThrough;
+
+  /** Most queues never have a dead letter, and are spared a tombstone a job in that table. */
+  private boolean anyDead;
+
+  Dispatcher(JobTables tables, Batch batch) throws RocksDBException {
+    this.tables = tables;
+    this.batch = batch;
+    sweeper = new Sweeper(tables.bySubject(), batch, entry -> deleteRecord(JobTables.id(entry)));
+    byte[] mark = tables.marks().get(DELIVERED_THROUGH);
+    deliveredThrough = mark == null ? 0 : Longs.fromByteArray(mark);
+    try (Scanner dead = tables.dead().inOrder()) {
+      anyDead = dead.seek(EVERY_KEY, EVERY_KEY);
+    }
+  }
+
+  /** The job with its first delivery counted, if it has had one. Any thread may call. */
+  Job counted(Job job) {
+    return job.row().deliveries() == 0 && job.id() <= deliveredThrough
+        ? job.withDeliveries(1)
+        : job;
+  }
+
+  void apply(List<Change> changes) throws IOException, RocksDBException {
+    batch.begin();
+    for (Change change : changes) {
+      if (change instanceof Change.Put put) {
+        enqueue(put);
+      } else if (change instanceof Change.Delete delete) {
+        delete(delete);
+      } else if (change instanceof Change.Ack ack) {
+        acknowledge(ack.jobId());
+      }
+    }
+    batch.write();
+  }
+
+  long[] sweep(List<Target> targets, int limit) throws RocksDBException {
+    return sweeper.sweep(targets, limit);
+  }
+
+  /** One call to take jobs. */
+  record Request(PageBuilder taken, long nowNanos, long endNanos, ReadFilter filter) {}
+
+  void take(Request request) throws IOException, RocksDBException {
+    batch.begin();
+    // All are found before any is leased again, or a visibility of zero would deliver one twice.
+    redeliver(request);
+    if (cursor != NONE_WAITING && hasRoom(request)) {
+      deliverWaiting(request);
+    }
+    batch.write();
+    for (StoredRow job : request.taken().rows()) {
+      leases.add(new Leases.Lease(job.offset(), request.endNanos(), JobTables.subjectKey(job)));
+    }
+  }
+
+  private void redeliver(Request request) throws IOException, RocksDBException {
+    while (!request.taken().isFull()) {
+      Leases.Lease ended = leases.removeEnded(request.nowNanos());
+      if (ended == null) {
+        return;
+      }
+      Job job = tables.job(ended.jobId());
+      if (job != null) {
+        deliver(job, request);
+      }
+    }
+  }
+
+  private void deliverWaiting(Request request) throws IOException, RocksDBException {
+    try (Scanner records = tables.records().inOrder()) {
+      boolean more = records.seek(EVERY_KEY, JobTables.idKey(cursor));
+      for (; more && hasRoom(request); more = records.next()) {
+        deliver(Job.decode(JobTables.id(records.key()), records.value()), request);
+      }
+      cursor = more ? JobTables.id(records.key()) : NONE_WAITING;
+    }
+    batch.value(Long.BYTES).putLong(deliveredThrough);
+    batch.put(tables.marks(), DELIVERED_THROUGH);
+  }
+
+  private boolean hasRoom(Request request) {
+    return !request.taken().isFull()
+        && leases.size() + request.taken().rows().size() < QueueEngine.MAX_TAKEN;
+  }
+
+  /** A job that the filter hides is erased for good, and is left for the sweep. */
+  private void deliver(Job job, Request request) throws IOException, RocksDBException {
+    StoredRow row = counted(job).row();
+    if (job.dead()
+        || leases.holds(job.id())
+        || !request.filter().shows(row.subject(), row.generation())) {
+      return;
+    }
+    if (row.deliveries() >= QueueEngine.MAX_DELIVERIES) {
+      save(new Job(row, true));
+      batch.value(0);
+      batch.put(tables.dead(), JobTables.idKey(job.id()));
+      anyDead = true;
+      return;
+    }
+    Job delivered = job.withDeliveries(row.deliveries() + 1);
+    if (row.deliveries() > 0) {
+      save(delivered);
+    }
+    deliveredThrough = Math.max(deliveredThrough, job.id());
+    request.taken().add(delivered.row());
+  }
+
+  private void enqueue(Change.Put put) throws IOException, RocksDBException {
+    var row =
+        new StoredRow(put.offset(), put.subject(), put.generation(), put.key(), put.value(), 0);
+    save(new Job(row, false));
+    batch.value(Long.BYTES).putLong(put.generation());
+    batch.put(tables.bySubject(), JobTables.subjectKey(row));
+    sweeper.written(put.subject(), put.generation());
+    cursor = Math.min(cursor, put.offset());
+  }
+
+  private void acknowledge(long id) throws RocksDBException {
+    Leases.Lease lease = leases.remove(id);
+    if (lease != null) {
+      deleteJob(lease.subjectKey());
+      return;
+    }
+    // The job may be earlier in this very batch.
+    batch.write();
+    Job job = tables.job(id);
+    if (job != null) {
+      deleteJob(JobTables.subjectKey(job.row()));
+    }
+  }
+
+  private void delete(Change.Delete delete) throws RocksDBException {
+    batch.write();
+    byte[] prefix = RowKeys.of(delete.subject(), delete.key());
+    try (Scanner entries = tables.bySubject().subjects()) {
+      for (boolean more = entries.seek(prefix, prefix); more; more = entries.next()) {
+        if (JobTables.id(entries.key()) < delete.offset()) {
+          deleteJob(entries.key());
+        }
+      }
+    }
+  }
+
+  private void save(Job job) throws IOException, RocksDBException {
+    job.encode(batch);
+    batch.put(tables.records(), JobTables.idKey(job.id()));
+  }
+
+  private void deleteJob(byte[] subjectKey) throws RocksDBException {
+    batch.delete(tables.bySubject(), subjectKey);
+    deleteRecord(JobTables.id(subjectKey));
+  }
+
+  private void deleteRecord(long id) throws RocksDBException {
+    batch.delete(tables.records(), JobTables.idKey(id));
+    if (anyDead) {
+      batch.delete(tables.dead(), JobTables.idKey(id));
+    }
+    leases.remove(id);
+  }
+}

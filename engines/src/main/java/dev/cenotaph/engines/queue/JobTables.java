@@ -1,0 +1,52 @@
+package dev.cenotaph.engines.queue;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.Rocks;
+import dev.cenotaph.engines.kv.RowKeys;
+import dev.cenotaph.engines.kv.Table;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * A queue's tables. A job's record stays in one place whether it is waiting, taken or dead.
+ *
+ * @param records each {@link Job}, by id
+ * @param bySubject each job's generation, by subject, key and id
+ * @param dead the ids of jobs that were made dead letters; the record has the last word
+ * @param marks one entry: the highest id that has been handed out
+ */
+record JobTables(Table records, Table bySubject, Table dead, Table marks) {
+  static final List<Rocks.Family> FAMILIES =
+      List.of(
+          new Rocks.Family("jobs-1", Rocks.Layout.IN_ORDER),
+          new Rocks.Family("jobs-by-subject-1", Rocks.Layout.BY_SUBJECT),
+          new Rocks.Family("dead-jobs-1", Rocks.Layout.IN_ORDER),
+          new Rocks.Family("job-marks-1", Rocks.Layout.IN_ORDER));
+
+  static JobTables of(Rocks rocks) {
+    List<Table> tables = FAMILIES.stream().map(rocks::table).toList();
+    return new JobTables(tables.get(0), tables.get(1), tables.get(2), tables.get(3));
+  }
+
+  @Nullable Job job(long id) throws RocksDBException {
+    byte[] record = records.get(idKey(id));
+    return record == null ? null : Job.decode(id, record);
+  }
+
+  static byte[] idKey(long id) {
+    return Longs.toByteArray(id);
+  }
+
+  static byte[] subjectKey(StoredRow job) {
+    return Bytes.concat(RowKeys.of(job.subject(), job.key()), idKey(job.offset()));
+  }
+
+  /** The id with which every key ends. */
+  static long id(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+}

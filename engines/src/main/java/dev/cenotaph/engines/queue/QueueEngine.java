@@ -1,0 +1,167 @@
+package dev.cenotaph.engines.queue;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.primitives.Longs;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.JobQueue;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.Batch;
+import dev.cenotaph.engines.kv.Listing;
+import dev.cenotaph.engines.kv.PageBuilder;
+import dev.cenotaph.engines.kv.Rocks;
+import dev.cenotaph.engines.kv.RowKeys;
+import dev.cenotaph.engines.kv.Scanner;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * A durable queue in RocksDB. Only taken jobs cost memory.
+ *
+ * <p>Hand-outs are not in the write log. A restart makes every taken job wait again, and a crash
+ * may forget the deliveries since the last flush.
+ */
+public final class QueueEngine implements JobQueue {
+  /** A job whose visibility runs out this many times becomes a dead letter. */
+  public static final int MAX_DELIVERIES = 5;
+
+  /** While this many jobs are taken, only those whose visibility has run out are handed out. */
+  public static final int MAX_TAKEN = 500_000;
+
+  private final Rocks rocks;
+  private final JobTables tables;
+  private final Batch batch;
+  private final Dispatcher dispatcher;
+  private final Stopwatch sinceOpen;
+
+  public QueueEngine(Path folder) throws IOException {
+    this(folder, Ticker.systemTicker());
+  }
+
+  QueueEngine(Path folder, Ticker clock) throws IOException {
+    rocks = new Rocks(folder, JobTables.FAMILIES);
+    tables = JobTables.of(rocks);
+    batch = rocks.newBatch();
+    sinceOpen = Stopwatch.createStarted(clock);
+    dispatcher = rocks.call(() -> new Dispatcher(tables, batch));
+  }
+
+  @Override
+  public void apply(List<Change> changes) throws IOException {
+    rocks.call(
+        () -> {
+          dispatcher.apply(changes);
+          return true;
+        });
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    return rocks.call(() -> dispatcher.sweep(targets, limit));
+  }
+
+  @Override
+  public List<StoredRow> take(int max, Duration visibility, ReadFilter filter) throws IOException {
+    Duration now = sinceOpen.elapsed();
+    PageBuilder taken = new PageBuilder(max);
+    var request =
+        new Dispatcher.Request(taken, now.toNanos(), now.plus(visibility).toNanos(), filter);
+    return rocks.call(
+        () -> {
+          dispatcher.take(request);
+          return taken.rows();
+        });
+  }
+
+  @Override
+  public void flush() throws IOException {
+    rocks.flush();
+  }
+
+  @Override
+  public void snapshot(Path folder) throws IOException {
+    rocks.snapshot(folder);
+  }
+
+  @Override
+  public Verifier verifier() {
+    return new QueueVerifier(rocks, tables);
+  }
+
+  @Override
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+    byte[] prefix = RowKeys.of(subject, key);
+    return rocks.call(
+        () -> {
+          StoredRow newest = null;
+          try (Scanner entries = tables.bySubject().subjects()) {
+            for (boolean more = entries.seek(prefix, prefix); more; more = entries.next()) {
+              StoredRow row = indexed(entries);
+              if (row != null && filter.shows(subject, row.generation())) {
+                newest = row;
+              }
+            }
+          }
+          return Optional.ofNullable(newest);
+        });
+  }
+
+  @Override
+  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
+    Listing listing = new Listing(this::indexed, RowKeys::cursor);
+    return rocks.call(() -> listing.ofSubject(tables.bySubject(), subject, cursor, limit, filter));
+  }
+
+  @Override
+  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    Listing listing = byId(entry -> row(Job.decode(JobTables.id(entry.key()), entry.value())));
+    return rocks.call(() -> listing.from(tables.records(), after(cursor), limit, filter));
+  }
+
+  @Override
+  public Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException {
+    Listing listing =
+        byId(
+            entry -> {
+              Job job = tables.job(JobTables.id(entry.key()));
+              return job != null && job.dead() ? job.row() : null;
+            });
+    return rocks.call(() -> listing.from(tables.dead(), after(cursor), limit, filter));
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    batch.close();
+  }
+
+  private @Nullable StoredRow indexed(Scanner entry) throws RocksDBException {
+    Job job = tables.job(JobTables.id(entry.key()));
+    return job == null ? null : row(job);
+  }
+
+  private StoredRow row(Job job) {
+    return dispatcher.counted(job).row();
+  }
+
+  private static Listing byId(Listing.Decoder decoder) {
+    return new Listing(decoder, key -> Long.toString(JobTables.id(key)));
+  }
+
+  private static byte[] after(String cursor) {
+    Long id = Longs.tryParse(cursor.isEmpty() ? "0" : cursor);
+    if (id == null || id < 0) {
+      throw new IllegalArgumentException("The cursor is not a job's id");
+    }
+    return JobTables.idKey(id + 1);
+  }
+}
