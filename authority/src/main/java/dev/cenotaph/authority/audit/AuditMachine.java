@@ -1,0 +1,104 @@
+package dev.cenotaph.authority.audit;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Machine;
+import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.authority.storage.RocksTable;
+import dev.cenotaph.core.Io;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The audit group's machine: an {@link AuditState} in RocksDB, with snapshots. */
+public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
+  private final Path folder;
+
+  /** Whatever uses the table shares this lock, and whatever replaces it takes it alone. */
+  private final ReadWriteLock replacing = new ReentrantReadWriteLock();
+
+  private @Nullable Open open;
+
+  private record Open(RocksTable table, AuditState state) {}
+
+  /** The machine works in {@code folder}, and empties it at each start. */
+  public AuditMachine(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command) {
+    return using(
+        now -> {
+          now.state().apply(command);
+          return ByteString.EMPTY;
+        });
+  }
+
+  @Override
+  public List<AuditEvent> read(String subject, long afterPosition, int limit) {
+    return using(now -> now.state().read(subject, afterPosition, limit));
+  }
+
+  @Override
+  public void snapshot(Path into) {
+    using(
+        now -> {
+          now.table().snapshot(tableIn(into));
+          return into;
+        });
+  }
+
+  @Override
+  public void restore(Path snapshot) throws IOException {
+    replace(() -> RocksTable.restored(tableIn(snapshot), folder));
+  }
+
+  @Override
+  public void reset() throws IOException {
+    replace(() -> RocksTable.empty(folder));
+  }
+
+  @Override
+  public void close() {
+    replacing.writeLock().lock();
+    try {
+      if (open != null) {
+        open.table().close();
+        open = null;
+      }
+    } finally {
+      replacing.writeLock().unlock();
+    }
+  }
+
+  private void replace(Io.Call<RocksTable> opener) throws IOException {
+    replacing.writeLock().lock();
+    try {
+      close();
+      RocksTable table = opener.call();
+      open = new Open(table, new AuditState(table));
+    } finally {
+      replacing.writeLock().unlock();
+    }
+  }
+
+  private <T> T using(Function<Open, T> work) {
+    replacing.readLock().lock();
+    try {
+      if (open == null) {
+        throw new UnavailableException("The audit log is not open");
+      }
+      return work.apply(open);
+    } finally {
+      replacing.readLock().unlock();
+    }
+  }
+
+  private static Path tableIn(Path snapshot) {
+    return snapshot.resolve("table");
+  }
+}
