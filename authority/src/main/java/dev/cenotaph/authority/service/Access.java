@@ -1,0 +1,96 @@
+package dev.cenotaph.authority.service;
+
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The two ways to the replicated state, a change and a read, each with the waits it owes. */
+final class Access {
+  private static final int READS_IN_FLIGHT = 16_384;
+
+  private record Seen<T>(long revision, T result) {}
+
+  private final Loop readLoop;
+  private final Replica replica;
+  private final Proposer proposer;
+  private final Majority majority;
+  private final Bootstrap bootstrap;
+  private final Budget reads = new Budget(READS_IN_FLIGHT, "reads");
+
+  Access(
+      Loop readLoop, Replica replica, Proposer proposer, Majority majority, Bootstrap bootstrap) {
+    this.readLoop = readLoop;
+    this.replica = replica;
+    this.proposer = proposer;
+    this.majority = majority;
+    this.bootstrap = bootstrap;
+  }
+
+  boolean ready() {
+    return bootstrap.obstacle() == null;
+  }
+
+  /** Answers at the commit. Only for a change whose outcome reveals no fence. */
+  CompletableFuture<Outcome> commit(Change change) {
+    return ifReady(() -> proposer.propose(change));
+  }
+
+  /** Answers once a majority has applied the change. A conflict waits too: it reveals a fence. */
+  CompletableFuture<Outcome> acknowledge(Change change) {
+    return commit(change)
+        .thenCompose(outcome -> majority.once(outcome.getRevision(), outcome))
+        .thenApply(
+            outcome -> {
+              if (outcome.hasConflict()) {
+                throw new ConflictException(outcome.getConflict());
+              }
+              return outcome;
+            });
+  }
+
+  /** Reads all that was committed before the call, and answers once a majority has applied it. */
+  <T> CompletableFuture<T> read(Function<View, T> reader) {
+    return reads.spend(
+        1,
+        () ->
+            catchUp()
+                .thenApply(
+                    done ->
+                        replica
+                            .read(view -> new Seen<>(view.revision(), reader.apply(view)))
+                            .orElseThrow(
+                                () ->
+                                    new UnavailableException(
+                                        "This authority node is loading a snapshot")))
+                .thenCompose(seen -> majority.once(seen.revision, seen.result)));
+  }
+
+  /** Completes on the read loop, once this node has all that was committed before the call. */
+  private CompletableFuture<Void> catchUp() {
+    return ifReady(
+        () ->
+            replica
+                .group()
+                .catchUp()
+                .handleAsync(
+                    (done, failure) -> {
+                      if (failure != null) {
+                        throw new UnavailableException(
+                            "This authority node cannot reach a leader", failure);
+                      }
+                      return done;
+                    },
+                    readLoop));
+  }
+
+  private <T> CompletableFuture<T> ifReady(Supplier<CompletableFuture<T>> work) {
+    String obstacle = bootstrap.obstacle();
+    return obstacle == null
+        ? work.get()
+        : CompletableFuture.failedFuture(new UnavailableException(obstacle));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.cenotaph.authority.service;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.ClusterMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One authority node's logic, assembled. It starts to work as soon as its group has caught up. */
+public final class AuthorityNode {
+  /**
+   * Where the work runs. The two may be one loop.
+   *
+   * @param changes commits and acknowledges changes, and sends notices
+   * @param reads does look-ups, which may wait for the disk
+   */
+  public record Loops(Loop changes, Loop reads) {}
+
+  private final Majority majority;
+  private final Barriers barriers;
+  private final Participants participants;
+  private final Authority operations;
+
+  /** {@code peers} are all the other authority nodes. */
+  public AuthorityNode(ClusterMap cluster, Replica replica, List<Peer> peers, Loops loops) {
+    Proposer proposer = new Proposer(loops.changes, replica.group());
+    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
+    majority = new Majority(loops.changes, replica, peers);
+    barriers = new Barriers(loops.changes, replica);
+    Access access = new Access(loops.reads, replica, proposer, majority, bootstrap);
+    participants = new Participants(access, cluster.id());
+    operations = new Operations(access, new CompletionWaits(loops.reads, replica, access));
+    bootstrap.run(
+        () -> {
+          // Catching up changes no state, so no watcher has told these two.
+          majority.refresh();
+          barriers.announce();
+        });
+  }
+
+  public Authority operations() {
+    return operations;
+  }
+
+  public Participants participants() {
+    return participants;
+  }
+
+  public Barriers barriers() {
+    return barriers;
+  }
+
+  /** Answers another node's {@link Peer#awaitApplied}. */
+  public CompletableFuture<Long> awaitApplied(long revision) {
+    return majority.awaitApplied(revision);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.cenotaph.authority.service;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Fence;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * Answers barriers on the caller's thread, from applied state alone, and tells store nodes when the
+ * fence log grows. Any thread may call.
+ */
+public final class Barriers {
+  /** About a megabyte at most, and short enough to build on a network thread. */
+  private static final long MAX_FENCES = 8192;
+
+  private final Replica replica;
+  private final List<Consumer<BarrierReply>> listeners = new CopyOnWriteArrayList<>();
+  private long announced;
+
+  Barriers(Loop loop, Replica replica) {
+    this.replica = replica;
+    replica.watch(loop, this::announce);
+  }
+
+  /** Empty if this node must stay silent. */
+  public Optional<BarrierReply> answer(BarrierRequest request) {
+    checkArgument(request.getRound() != 0, "A barrier's round starts at 1");
+    checkArgument(request.getPosition() >= 0, "A barrier's position is out of range");
+    return replica.read(view -> reply(view, request));
+  }
+
+  /** Sends notices to a listener, which must not block, until the returned task is run. */
+  public Runnable listen(Consumer<BarrierReply> listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  /** Only for the loop. */
+  void announce() {
+    long position = replica.read(View::position).orElse(0L);
+    if (position > announced) {
+      announced = position;
+      BarrierReply notice = BarrierReply.newBuilder().setApplied(position).build();
+      listeners.forEach(listener -> listener.accept(notice));
+    }
+  }
+
+  private static BarrierReply reply(View view, BarrierRequest request) {
+    long after = request.getPosition();
+    List<Fence> fences =
+        view.fences(after, Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences())));
+    return BarrierReply.newBuilder()
+        .setRound(request.getRound())
+        .setStanding(view.standing(request.getFrom()))
+        .setApplied(view.position())
+        .addAllFences(fences)
+        .setThrough(fences.isEmpty() ? view.head() : view.headAt(after + fences.size()))
+        .build();
+  }
+}

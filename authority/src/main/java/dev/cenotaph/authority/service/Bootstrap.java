@@ -1,0 +1,91 @@
+package dev.cenotaph.authority.service;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers the configured stores that the registry has never had. The node takes no request until
+ * it has them all, or an erasure could complete without them.
+ */
+final class Bootstrap {
+  private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final String REQUESTER = "configuration";
+
+  private final Loop loop;
+  private final Replica replica;
+  private final Proposer proposer;
+  private final List<StoreSpec> configured;
+  private volatile @Nullable String obstacle = "This authority node is still starting";
+
+  Bootstrap(Loop loop, Replica replica, Proposer proposer, List<StoreSpec> configured) {
+    this.loop = loop;
+    this.replica = replica;
+    this.proposer = proposer;
+    this.configured = configured;
+  }
+
+  /** Why the node cannot take requests, or null if it can. Any thread may call. */
+  @Nullable String obstacle() {
+    return replica.group().caughtUp() ? obstacle : "This authority node has not caught up yet";
+  }
+
+  /** Keeps trying, and then runs a task on the loop. */
+  void run(Runnable then) {
+    loop.schedule(POLL, () -> step(then));
+  }
+
+  private void step(Runnable then) {
+    Optional<List<StoreStatus>> registered = replica.read(View::stores);
+    if (registered.isEmpty()) {
+      run(then);
+      return;
+    }
+    Map<String, Integer> shards =
+        registered.get().stream().collect(toMap(StoreStatus::name, store -> store.nodes().size()));
+    List<CompletableFuture<?>> missing = new ArrayList<>();
+    for (StoreSpec store : configured) {
+      Integer known = shards.get(store.name());
+      if (known == null) {
+        missing.add(proposer.propose(registration(store.name(), store.shards(), REQUESTER)));
+      } else if (known != store.shards()) {
+        // A node would confirm, as another shard's, subjects that the registry says are its own.
+        obstacle =
+            "Store %s is configured with %d shards but registered with %d, which is fixed"
+                .formatted(store.name(), store.shards(), known);
+        LOG.error("{}. Put the configuration back and restart.", obstacle);
+        return;
+      }
+    }
+    if (missing.isEmpty()) {
+      obstacle = null;
+      LOG.info("Ready, with {} stores in the registry", shards.size());
+      then.run();
+    } else {
+      CompletableFuture.allOf(missing.toArray(CompletableFuture<?>[]::new))
+          .whenComplete((done, failure) -> run(then));
+    }
+  }
+
+  static Change registration(String store, int shards, String by) {
+    return Change.newBuilder()
+        .setBy(by)
+        .setRegister(Register.newBuilder().setStore(store).setShards(shards))
+        .build();
+  }
+}

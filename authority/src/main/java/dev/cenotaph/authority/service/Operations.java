@@ -1,0 +1,179 @@
+package dev.cenotaph.authority.service;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.EraseResult;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import dev.cenotaph.protocol.v1.SubjectState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Checks operators' requests and turns them into changes and reads. A command can be applied twice,
+ * or late, so each names the exact generation that it acts on, even when the caller did not.
+ */
+final class Operations implements Authority {
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+  private static final int MAX_SHARDS = 10_000;
+
+  private final Access access;
+  private final CompletionWaits waits;
+
+  Operations(Access access, CompletionWaits waits) {
+    this.access = access;
+    this.waits = waits;
+  }
+
+  @Override
+  public boolean ready() {
+    return access.ready();
+  }
+
+  @Override
+  public CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by) {
+    checkCount(subjects, "subjects");
+    subjects.forEach(Operations::check);
+    // Nearly every subject is at its first generation, so guessing that saves a read.
+    List<SubjectChange> guessed =
+        subjects.stream()
+            .map(one -> one.getExpectedGeneration() == 0 ? at(one, Generations.FIRST) : one)
+            .toList();
+    return eraseExactly(guessed, by).thenCompose(results -> correctGuesses(subjects, results, by));
+  }
+
+  /** Erases the reopened subjects among those whose generation the caller left open. */
+  private CompletableFuture<List<EraseResult>> correctGuesses(
+      List<SubjectChange> subjects, List<EraseResult> results, String by) {
+    List<Integer> missed =
+        IntStream.range(0, subjects.size())
+            .filter(i -> results.get(i).getErasureId() == 0)
+            .filter(i -> subjects.get(i).getExpectedGeneration() == 0)
+            .boxed()
+            .toList();
+    if (missed.isEmpty()) {
+      return CompletableFuture.completedFuture(results);
+    }
+    return eraseExactly(
+            missed.stream().map(i -> at(subjects.get(i), results.get(i).getGeneration())).toList(),
+            by)
+        .thenCompose(
+            retried -> {
+              List<EraseResult> merged = new ArrayList<>(results);
+              for (int i = 0; i < missed.size(); i++) {
+                merged.set(missed.get(i), retried.get(i));
+              }
+              return correctGuesses(subjects, merged, by);
+            });
+  }
+
+  private CompletableFuture<List<EraseResult>> eraseExactly(
+      List<SubjectChange> subjects, String by) {
+    EraseRequest.Builder request = EraseRequest.newBuilder().addAllSubjects(subjects);
+    return access
+        .acknowledge(Change.newBuilder().setBy(by).setErase(request).build())
+        .thenApply(outcome -> outcome.getErased().getResultsList());
+  }
+
+  @Override
+  public CompletableFuture<SubjectState> reopen(SubjectChange change, String by) {
+    check(change);
+    if (change.getExpectedGeneration() == 0) {
+      return subject(change.getSubject())
+          .thenCompose(now -> reopen(at(change, now.getGeneration()), by));
+    }
+    return access
+        .acknowledge(Change.newBuilder().setBy(by).setReopen(change).build())
+        .thenApply(Outcome::getReopened);
+  }
+
+  @Override
+  public CompletableFuture<SubjectState> subject(String subject) {
+    Ids.subject(subject);
+    return access.read(view -> view.subject(subject));
+  }
+
+  @Override
+  public CompletableFuture<List<Act>> history(String subject) {
+    Ids.subject(subject);
+    return access.read(view -> view.history(subject));
+  }
+
+  @Override
+  public CompletableFuture<List<Act>> acts(long afterPosition, int limit) {
+    checkArgument(afterPosition >= 0 && limit >= 0, "A position or limit cannot be negative");
+    return access.read(view -> view.acts(afterPosition, Math.min(limit, Limits.PAGE_ROWS)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Erasure>> erasure(long id) {
+    return access.read(view -> view.erasure(id));
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> awaitComplete(List<Long> ids, Duration wait) {
+    checkCount(ids, "ids");
+    checkArgument(
+        ids.stream().allMatch(id -> id > 0 && id < Long.MAX_VALUE),
+        "An erasure's id is a positive number");
+    return waits.await(Positions.of(Longs.toArray(ids)), Comparators.min(wait, LONGEST_WAIT));
+  }
+
+  @Override
+  public CompletableFuture<List<StoreStatus>> stores() {
+    return access.read(View::stores);
+  }
+
+  @Override
+  public CompletableFuture<Void> register(String store, int shards, String by) {
+    checkArgument(shards <= MAX_SHARDS, "A store has at most %s shards", MAX_SHARDS);
+    // The registry does not care about the kind. The spec is here for its rules on the rest.
+    StoreSpec spec = new StoreSpec(store, StoreKind.KEY_VALUE, shards, null);
+    return access
+        .acknowledge(Bootstrap.registration(spec.name(), spec.shards(), by))
+        .thenAccept(outcome -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> retire(String store, String by) {
+    return access
+        .acknowledge(Change.newBuilder().setBy(by).setRetire(store).build())
+        .thenAccept(outcome -> {});
+  }
+
+  private static SubjectChange at(SubjectChange change, long generation) {
+    return change.toBuilder().setExpectedGeneration(generation).build();
+  }
+
+  private static void check(SubjectChange change) {
+    Ids.subject(change.getSubject());
+    checkArgument(change.getExpectedGeneration() >= 0, "A generation is a positive number");
+  }
+
+  private static void checkCount(List<?> items, String what) {
+    checkArgument(
+        items.size() <= Limits.SUBJECTS_PER_CALL,
+        "A call takes at most %s %s, not %s",
+        Limits.SUBJECTS_PER_CALL,
+        what,
+        items.size());
+  }
+}

@@ -1,0 +1,49 @@
+package dev.cenotaph.authority.service;
+
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The calls of a store node that need the leader. They throw and fail as {@link Authority}'s do.
+ * Whoever calls has made sure that the node speaks as itself.
+ */
+public final class Participants {
+  private final Access access;
+  private final String clusterId;
+
+  Participants(Access access, String clusterId) {
+    this.access = access;
+    this.clusterId = clusterId;
+  }
+
+  public CompletableFuture<StartReply> start(StartRequest request) {
+    if (!request.getClusterId().equals(clusterId)) {
+      return CompletableFuture.failedFuture(
+          new ConflictException(
+              "This authority serves cluster " + clusterId + ", not " + request.getClusterId()));
+    }
+    return access
+        .acknowledge(Change.newBuilder().setStart(request).build())
+        .thenApply(Outcome::getStarted);
+  }
+
+  public CompletableFuture<ReceiptReply> confirm(Receipt receipt) {
+    Receipt checked =
+        receipt.toBuilder().setVerified(Positions.from(receipt.getVerified()).toMessage()).build();
+    return access
+        .commit(Change.newBuilder().setReceipt(checked).build())
+        .thenApply(Outcome::getConfirmed);
+  }
+
+  public CompletableFuture<LogHead> head() {
+    return access.read(View::head);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.cenotaph.authority.service;
+
+import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.state.StateSource;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.core.Loop;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/** This node's membership of the fence group, and the state that it has applied. */
+public record Replica(Group group, StateSource state) {
+  /**
+   * Empty unless this node has caught up. Before that its disk may be old, and its word is void.
+   */
+  <T> Optional<T> read(Function<View, T> reader) {
+    return group.caughtUp() ? state.read(reader) : Optional.empty();
+  }
+
+  /** Runs a task on a loop after the state changes, once for any number of changes. */
+  void watch(Loop loop, Runnable task) {
+    AtomicBoolean queued = new AtomicBoolean();
+    state.watch(
+        () -> {
+          if (!queued.getAndSet(true)) {
+            loop.execute(
+                () -> {
+                  queued.set(false);
+                  task.run();
+                });
+          }
+        });
+  }
+}

@@ -1,0 +1,296 @@
+package dev.cenotaph.authority.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.state.Completion.Duty;
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Answer;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.authority.state.v1.Summary;
+import dev.cenotaph.authority.state.v1.Verification;
+import dev.cenotaph.authority.storage.Table;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.EraseReply;
+import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.EraseResult;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Applies the fence group's commands, one at a time, in the same way on every node. A command's
+ * syntax is checked before it is proposed, because one that failed here would fail everywhere.
+ */
+public final class FenceState {
+  /** Of commands and of snapshots. */
+  public static final int FORMAT = 1;
+
+  private final FenceLog log;
+  private final Records records;
+  private final List<NodeState> nodes = new ArrayList<>();
+  private Registry registry;
+  private long revision;
+  private volatile View view;
+
+  /** The empty state, on an empty log and table. */
+  public FenceState(FenceLog log, Table table) {
+    this(log, table, Summary.newBuilder().setFormat(FORMAT).setHead(log.headAt(0)).build());
+  }
+
+  /** A saved state, on the log and table as they were when its {@link #summary} was taken. */
+  public FenceState(FenceLog log, Table table, Summary summary) {
+    checkFormat("snapshot", summary.getFormat());
+    checkState(
+        log.head().equals(summary.getHead()),
+        "The fence log is damaged or another cluster's: it has %s valid entries of %s",
+        log.position(),
+        summary.getHead().getPosition());
+    this.log = log;
+    records = new Records(table);
+    registry = new Registry(summary.getStoresList());
+    summary.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
+    revision = summary.getRevision();
+    view = newView();
+  }
+
+  /** The state after the last whole command. Any thread may call. */
+  public View view() {
+    return view;
+  }
+
+  public Summary summary() {
+    return Summary.newBuilder()
+        .setFormat(FORMAT)
+        .setRevision(revision)
+        .setHead(log.head())
+        .addAllStores(registry.stores())
+        .addAllNodes(nodes.stream().map(NodeState::toMessage).toList())
+        .build();
+  }
+
+  /** Takes an encoded {@link Command}, and gives an encoded {@link Answer}. */
+  public ByteString apply(ByteString encoded) {
+    Command command = Io.call(() -> Command.parseFrom(encoded));
+    checkFormat("command", command.getFormat());
+    List<Outcome.Builder> outcomes = new ArrayList<>();
+    for (Change change : command.getChangesList()) {
+      outcomes.add(
+          apply(
+              change,
+              Intent.newBuilder().setBy(change.getBy()).setAtMs(command.getAtMs()).build()));
+    }
+    view = newView();
+    Answer.Builder answer = Answer.newBuilder();
+    outcomes.forEach(outcome -> answer.addOutcomes(outcome.setRevision(revision)));
+    return answer.build().toByteString();
+  }
+
+  private Outcome.Builder apply(Change change, Intent intent) {
+    return switch (change.getKindCase()) {
+      case ERASE -> Outcome.newBuilder().setErased(erase(change.getErase(), intent));
+      case REOPEN -> reopen(change.getReopen(), intent);
+      case START -> Outcome.newBuilder().setStarted(start(change.getStart()));
+      case RECEIPT ->
+          Outcome.newBuilder()
+              .setConfirmed(
+                  ReceiptReply.newBuilder()
+                      .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
+      case REGISTER -> register(change.getRegister(), intent);
+      case RETIRE -> retire(change.getRetire(), intent);
+      case KIND_NOT_SET ->
+          throw new IllegalStateException("A command was written by a later release");
+    };
+  }
+
+  private EraseReply erase(EraseRequest request, Intent intent) {
+    EraseReply.Builder reply = EraseReply.newBuilder();
+    List<Fence> tombstones = new ArrayList<>();
+    Map<String, EraseResult> erased = new HashMap<>();
+    for (SubjectChange change : request.getSubjectsList()) {
+      String subject = change.getSubject();
+      EraseResult result = erased.containsKey(subject) ? erased.get(subject) : present(subject);
+      if (result.getErasureId() == 0 && result.getGeneration() == change.getExpectedGeneration()) {
+        long generation = result.getGeneration() + 1;
+        tombstones.add(fence(subject, generation));
+        result =
+            EraseResult.newBuilder()
+                .setErasureId(log.position() + tombstones.size())
+                .setGeneration(generation)
+                .build();
+        erased.put(subject, result);
+      }
+      reply.addResults(result);
+    }
+    if (!tombstones.isEmpty()) {
+      append(tombstones, intent);
+    }
+    return reply.build();
+  }
+
+  /** A subject's generation, and its erasure if it is tombstoned. */
+  private EraseResult present(String subject) {
+    long[] history = log.history(subject);
+    long generation = Generations.FIRST + history.length;
+    return EraseResult.newBuilder()
+        .setErasureId(Generations.isTombstone(generation) ? history[history.length - 1] : 0)
+        .setGeneration(generation)
+        .build();
+  }
+
+  private Outcome.Builder reopen(SubjectChange change, Intent intent) {
+    String subject = change.getSubject();
+    long expected = change.getExpectedGeneration();
+    EraseResult now = present(subject);
+    if (!Generations.isTombstone(expected) && now.getErasureId() == 0) {
+      return conflict("The subject is not erased");
+    }
+    if (now.getGeneration() == expected) {
+      List<String> pending =
+          new Completion(registry, nodes, records)
+              .duties(now.getErasureId(), subject).stream()
+                  .filter(Duty::pending)
+                  .map(duty -> duty.store().getStore())
+                  .toList();
+      if (!pending.isEmpty()) {
+        return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
+      }
+      append(List.of(fence(subject, expected + 1)), intent);
+    } else if (now.getErasureId() != 0 || now.getGeneration() != expected + 1) {
+      return conflict("The subject is at generation " + now.getGeneration() + ", not " + expected);
+    }
+    return Outcome.newBuilder().setReopened(View.subjectAt(subject, expected + 1));
+  }
+
+  private void append(List<Fence> fences, Intent intent) {
+    records.putIntent(log.position() + fences.size(), intent);
+    log.append(fences);
+    revision++;
+  }
+
+  private StartReply.Builder start(StartRequest request) {
+    StartReply.Builder reply = StartReply.newBuilder().setHead(log.head());
+    Member member = registry.member(request.getNode());
+    if (member == null || member.store().hasRetired()) {
+      return reply.setStanding(Standing.UNREGISTERED);
+    }
+    NodeState node = nodes.get(member.number());
+    boolean current = node.incarnation() > 0 && node.bootId() == request.getBootId();
+    if (!current && request.getReplaces() == node.incarnation()) {
+      node = node.started(request.getBootId());
+      nodes.set(member.number(), node);
+      revision++;
+      current = true;
+    }
+    return reply
+        .setStanding(current ? Standing.CURRENT : Standing.SUPERSEDED)
+        .setIncarnation(node.incarnation())
+        .setConfirmed(node.progress().toMessage())
+        .setRegisteredAt(member.store().getRegistered().getPosition());
+  }
+
+  private Standing confirm(Receipt receipt, long atMs) {
+    Member member = registry.member(receipt.getFrom().getNode());
+    if (member == null || member.store().hasRetired()) {
+      return Standing.UNREGISTERED;
+    }
+    NodeState node = nodes.get(member.number());
+    if (node.incarnation() == 0 || receipt.getFrom().getNumber() != node.incarnation()) {
+      return Standing.SUPERSEDED;
+    }
+    if (receipt.getSequence() > node.sequence()) {
+      // A claim about a position that does not exist yet must not count for a later erasure.
+      Positions logged = Positions.range(1, log.position());
+      receipt.getReportsList().stream()
+          .filter(report -> logged.contains(report.getPosition()))
+          .forEach(report -> records.addReport(member.number(), report));
+      Positions fresh =
+          Positions.from(receipt.getVerified()).intersect(logged).minus(node.progress());
+      Verification.Builder verification =
+          Verification.newBuilder()
+              .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
+              .setIncarnation(node.incarnation())
+              .setRevision(revision);
+      fresh.forEachRange(
+          (first, last) ->
+              records.putVerification(member.number(), last, verification.setFirst(first).build()));
+      nodes.set(member.number(), node.confirmed(receipt.getSequence(), atMs, fresh));
+    }
+    return Standing.CURRENT;
+  }
+
+  private Outcome.Builder register(Register request, Intent intent) {
+    Registration known = registry.store(request.getStore());
+    if (known == null) {
+      registry =
+          registry.with(
+              Registration.newBuilder()
+                  .setStore(request.getStore())
+                  .setShards(request.getShards())
+                  .setFirstNode(nodes.size())
+                  .setRegistered(stamp(intent))
+                  .build());
+      nodes.addAll(Collections.nCopies(request.getShards(), NodeState.NEW));
+    } else if (known.hasRetired()) {
+      return conflict("Store " + known.getStore() + " was retired; choose another name");
+    } else if (known.getShards() != request.getShards()) {
+      return conflict(
+          "Store " + known.getStore() + " has " + known.getShards() + " shards, which is fixed");
+    }
+    return Outcome.newBuilder();
+  }
+
+  private Outcome.Builder retire(String store, Intent intent) {
+    Registration known = registry.store(store);
+    if (known == null) {
+      return conflict("No store is named " + store);
+    }
+    if (!known.hasRetired()) {
+      registry = registry.with(known.toBuilder().setRetired(stamp(intent)).build());
+    }
+    return Outcome.newBuilder();
+  }
+
+  private Stamp stamp(Intent intent) {
+    return Stamp.newBuilder()
+        .setIntent(intent)
+        .setPosition(log.position())
+        .setRevision(++revision)
+        .build();
+  }
+
+  private View newView() {
+    return new View(revision, log, new Completion(registry, List.copyOf(nodes), records));
+  }
+
+  private static Fence fence(String subject, long generation) {
+    return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
+  }
+
+  private static Outcome.Builder conflict(String why) {
+    return Outcome.newBuilder().setConflict(why);
+  }
+
+  private static void checkFormat(String what, int format) {
+    checkState(
+        format == FORMAT, "This release reads %ss of format %s, not %s", what, FORMAT, format);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.cenotaph.authority.state;
+
+import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.state.Completion.Duty;
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.StoreStatus.Decision;
+import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.SubjectState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The state between two commands, for any thread to read. The log and table beneath it may have
+ * moved on, so it shows no fence and no confirmation that it does not itself hold. Only a sweep's
+ * counts and last error can be newer.
+ */
+public final class View {
+  private final long revision;
+  private final LogHead head;
+  private final FenceLog log;
+  private final Completion completion;
+
+  View(long revision, FenceLog log, Completion completion) {
+    this.revision = revision;
+    this.head = log.head();
+    this.log = log;
+    this.completion = completion;
+  }
+
+  /**
+   * Counts the changes that barriers must reflect: to fences, incarnations and the registry. A
+   * receipt is not one, so most reads find their revision already applied by a majority.
+   */
+  public long revision() {
+    return revision;
+  }
+
+  public LogHead head() {
+    return head;
+  }
+
+  public long position() {
+    return head.getPosition();
+  }
+
+  public LogHead headAt(long position) {
+    return position >= position() ? head : log.headAt(position);
+  }
+
+  /** Up to {@code limit} of the entries that follow a position. */
+  public List<Fence> fences(long after, long limit) {
+    return after >= position()
+        ? List.of()
+        : log.read(after + 1, Math.min(position(), after + limit));
+  }
+
+  /** Like {@link #fences}, with who asked for each and when. */
+  public List<Act> acts(long after, long limit) {
+    List<Act> acts = new ArrayList<>();
+    for (Fence fence : fences(after, limit)) {
+      acts.add(act(after + acts.size() + 1, fence));
+    }
+    return acts;
+  }
+
+  public SubjectState subject(String subject) {
+    return subjectAt(subject, Generations.FIRST + positions(subject).length);
+  }
+
+  public List<Act> history(String subject) {
+    return Longs.asList(positions(subject)).stream().map(at -> act(at, log.get(at))).toList();
+  }
+
+  public Optional<Erasure> erasure(long id) {
+    return id < 1 || id > position()
+        ? Optional.empty()
+        : Optional.of(act(id, log.get(id)))
+            .filter(act -> Generations.isTombstone(act.generation()))
+            .map(this::describe);
+  }
+
+  /** Whether the erasure at a position, which is this subject's, waits for no store. */
+  public boolean isComplete(long position, String subject) {
+    return completion.isComplete(position, subject);
+  }
+
+  public Standing standing(Incarnation from) {
+    Member member = completion.registry().member(from.getNode());
+    if (member == null) {
+      // Only a registered node is given a number, so this view is the one that lags.
+      return from.getNumber() > 0 ? Standing.CURRENT : Standing.UNREGISTERED;
+    }
+    if (member.store().hasRetired()) {
+      return Standing.UNREGISTERED;
+    }
+    return from.getNumber() < completion.nodes().get(member.number()).incarnation()
+        ? Standing.SUPERSEDED
+        : Standing.CURRENT;
+  }
+
+  public List<StoreStatus> stores() {
+    return completion.registry().stores().stream().map(this::status).toList();
+  }
+
+  static SubjectState subjectAt(String subject, long generation) {
+    return SubjectState.newBuilder()
+        .setSubject(subject)
+        .setGeneration(generation)
+        .setErased(Generations.isTombstone(generation))
+        .build();
+  }
+
+  private long[] positions(String subject) {
+    return Arrays.stream(log.history(subject)).filter(at -> at <= position()).toArray();
+  }
+
+  private Act act(long position, Fence fence) {
+    Intent intent = completion.records().intent(position);
+    return new Act(
+        position, fence.getSubject(), fence.getGeneration(), intent.getBy(), intent.getAtMs());
+  }
+
+  private Erasure describe(Act act) {
+    Erasure.Builder erasure =
+        Erasure.newBuilder()
+            .setId(act.position())
+            .setSubject(act.subject())
+            .setGeneration(act.generation())
+            .setRequestedBy(act.by())
+            .setRequestedAtMs(act.atMs());
+    for (Duty duty : completion.duties(act.position(), act.subject())) {
+      erasure.putStores(duty.store().getStore(), completion.progress(duty));
+      if (duty.pending()) {
+        erasure.addPendingStores(duty.store().getStore());
+      }
+    }
+    return erasure.build();
+  }
+
+  private StoreStatus status(Registration store) {
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (int shard = 0; shard < store.getShards(); shard++) {
+      NodeState node = completion.nodes().get(store.getFirstNode() + shard);
+      nodes.add(
+          new NodeStatus(
+              Registry.nodeName(store, shard),
+              node.incarnation(),
+              (store.hasRetired() ? store.getRetired().getPosition() : position())
+                  - node.progress().size(),
+              node.lastReceiptAtMs()));
+    }
+    return new StoreStatus(
+        store.getStore(),
+        decision(store.getRegistered()),
+        store.hasRetired() ? decision(store.getRetired()) : null,
+        nodes);
+  }
+
+  private static Decision decision(Stamp stamp) {
+    Intent intent = stamp.getIntent();
+    return new Decision(intent.getBy(), intent.getAtMs(), stamp.getPosition());
+  }
+}
