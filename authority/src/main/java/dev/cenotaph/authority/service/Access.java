@@ -7,6 +7,7 @@ import dev.cenotaph.core.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The two ways to the replicated state, a change and a read, each with the waits it owes. */
 final class Access {
@@ -54,37 +55,24 @@ final class Access {
 
   /** Reads all that was committed before the call, and answers once a majority has applied it. */
   <T> CompletableFuture<T> read(Function<View, T> reader) {
-    return reads.spend(
-        1,
-        () ->
-            catchUp()
-                .thenApply(
-                    done ->
-                        replica
-                            .read(view -> new Seen<>(view.revision(), reader.apply(view)))
-                            .orElseThrow(
-                                () ->
-                                    new UnavailableException(
-                                        "This authority node is loading a snapshot")))
-                .thenCompose(seen -> majority.once(seen.revision, seen.result)));
+    return reads.spend(1, () -> ifReady(() -> readLatest(reader)));
   }
 
-  /** Completes on the read loop, once this node has all that was committed before the call. */
-  private CompletableFuture<Void> catchUp() {
-    return ifReady(
-        () ->
-            replica
-                .group()
-                .catchUp()
-                .handleAsync(
-                    (done, failure) -> {
-                      if (failure != null) {
-                        throw new UnavailableException(
-                            "This authority node cannot reach a leader", failure);
-                      }
-                      return done;
-                    },
-                    readLoop));
+  private <T> CompletableFuture<T> readLatest(Function<View, T> reader) {
+    return replica
+        .group()
+        .catchUp()
+        .handleAsync((done, failure) -> look(reader, failure), readLoop)
+        .thenCompose(seen -> majority.once(seen.revision, seen.result));
+  }
+
+  private <T> Seen<T> look(Function<View, T> reader, @Nullable Throwable catchUpFailure) {
+    if (catchUpFailure != null) {
+      throw new UnavailableException("This authority node cannot reach a leader", catchUpFailure);
+    }
+    return replica
+        .read(view -> new Seen<>(view.revision(), reader.apply(view)))
+        .orElseThrow(() -> new UnavailableException("This authority node is loading a snapshot"));
   }
 
   private <T> CompletableFuture<T> ifReady(Supplier<CompletableFuture<T>> work) {

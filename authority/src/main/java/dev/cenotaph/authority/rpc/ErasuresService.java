@@ -1,0 +1,81 @@
+package dev.cenotaph.authority.rpc;
+
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.AwaitReply;
+import dev.cenotaph.protocol.v1.AwaitRequest;
+import dev.cenotaph.protocol.v1.EraseReply;
+import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.ErasureRequest;
+import dev.cenotaph.protocol.v1.ErasuresGrpc;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.RefusalsRequest;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import dev.cenotaph.protocol.v1.SubjectRequest;
+import dev.cenotaph.protocol.v1.SubjectState;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+
+/** What operators, auditors and apps call. */
+public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
+  private final Authority authority;
+  private final BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals;
+
+  /** {@code refusals} streams them from the audit log. */
+  public ErasuresService(
+      Authority authority, BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals) {
+    this.authority = authority;
+    this.refusals = refusals;
+  }
+
+  @Override
+  public void erase(EraseRequest request, StreamObserver<EraseReply> reply) {
+    Replies.send(
+        authority
+            .erase(request.getSubjectsList(), Callers.require(Role.OPERATOR).name())
+            .thenApply(results -> EraseReply.newBuilder().addAllResults(results).build()),
+        reply);
+  }
+
+  @Override
+  public void reopen(SubjectChange change, StreamObserver<SubjectState> reply) {
+    Replies.send(authority.reopen(change, Callers.require(Role.OPERATOR).name()), reply);
+  }
+
+  @Override
+  public void getSubject(SubjectRequest request, StreamObserver<SubjectState> reply) {
+    Replies.send(authority.subject(request.getSubject()), reply);
+  }
+
+  @Override
+  public void getErasure(ErasureRequest request, StreamObserver<Erasure> reply) {
+    Callers.require(Role.OPERATOR, Role.AUDITOR);
+    Status unknown = Status.NOT_FOUND.withDescription("No erasure has the id " + request.getId());
+    Replies.send(
+        authority
+            .erasure(request.getId())
+            .thenApply(found -> found.orElseThrow(unknown::asRuntimeException)),
+        reply);
+  }
+
+  @Override
+  public void awaitComplete(AwaitRequest request, StreamObserver<AwaitReply> reply) {
+    Callers.require(Role.OPERATOR, Role.AUDITOR);
+    Duration wait = Duration.ofMillis(Integer.toUnsignedLong(request.getWaitMs()));
+    Replies.send(
+        authority
+            .awaitComplete(request.getIdsList(), wait)
+            .thenApply(complete -> AwaitReply.newBuilder().addAllComplete(complete).build()),
+        reply);
+  }
+
+  @Override
+  public void listRefusals(RefusalsRequest request, StreamObserver<RefusalBatch> batches) {
+    Callers.require(Role.OPERATOR, Role.AUDITOR);
+    refusals.accept(request, batches);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.cenotaph.authority.rpc;
+
+import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.HeadRequest;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.ParticipationGrpc;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.RecordReply;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What store nodes call. */
+public final class ParticipationService extends ParticipationGrpc.ParticipationImplBase {
+  private final AuthorityNode node;
+  private final Function<RefusalBatch, CompletableFuture<Void>> recorder;
+
+  /** {@code recorder} puts refusals in the audit log. */
+  public ParticipationService(
+      AuthorityNode node, Function<RefusalBatch, CompletableFuture<Void>> recorder) {
+    this.node = node;
+    this.recorder = recorder;
+  }
+
+  @Override
+  public StreamObserver<BarrierRequest> barrier(StreamObserver<BarrierReply> replies) {
+    return new BarrierStream(
+        node.barriers(),
+        Callers.require(Role.NODE),
+        (ServerCallStreamObserver<BarrierReply>) replies);
+  }
+
+  @Override
+  public void start(StartRequest request, StreamObserver<StartReply> reply) {
+    requireSelf(Callers.require(Role.NODE), request.getNode());
+    Replies.send(node.participants().start(request), reply);
+  }
+
+  @Override
+  public void confirm(Receipt receipt, StreamObserver<ReceiptReply> reply) {
+    requireSelf(Callers.require(Role.NODE), receipt.getFrom().getNode());
+    Replies.send(node.participants().confirm(receipt), reply);
+  }
+
+  @Override
+  public void head(HeadRequest request, StreamObserver<LogHead> reply) {
+    Callers.require(Role.NODE);
+    Replies.send(node.participants().head(), reply);
+  }
+
+  @Override
+  public void record(RefusalBatch batch, StreamObserver<RecordReply> reply) {
+    requireSelf(Callers.require(Role.NODE), batch.getNode());
+    Replies.send(recorder.apply(batch).thenApply(done -> RecordReply.getDefaultInstance()), reply);
+  }
+
+  static void requireSelf(Grant caller, String node) {
+    if (!caller.name().equals(node)) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Node " + caller.name() + " may speak only as itself")
+          .asRuntimeException();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cenotaph.authority.rpc;
+
+import dev.cenotaph.authority.rpc.v1.PeerGrpc;
+import dev.cenotaph.authority.rpc.v1.Revision;
+import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import io.grpc.stub.StreamObserver;
+
+/** What the other authority nodes call. */
+public final class PeerService extends PeerGrpc.PeerImplBase {
+  private final AuthorityNode node;
+
+  public PeerService(AuthorityNode node) {
+    this.node = node;
+  }
+
+  @Override
+  public void awaitApplied(Revision wanted, StreamObserver<Revision> reply) {
+    Callers.require(Role.NODE);
+    Replies.send(
+        node.awaitApplied(wanted.getNumber())
+            .thenApply(applied -> Revision.newBuilder().setNumber(applied).build()),
+        reply);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.cenotaph.authority.rpc;
+
+import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.UnavailableException;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
+
+/** Answers a unary call with a future's result, or with the status that its failure means. */
+final class Replies {
+  private Replies() {}
+
+  static <T> void send(CompletableFuture<T> result, StreamObserver<T> reply) {
+    result.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            reply.onNext(value);
+            reply.onCompleted();
+          } else {
+            reply.onError(status(failure).asRuntimeException());
+          }
+        });
+  }
+
+  private static Status status(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return status(failure.getCause());
+    } else if (failure instanceof StatusRuntimeException thrown) {
+      return thrown.getStatus();
+    } else if (failure instanceof UnavailableException) {
+      return Status.UNAVAILABLE.withDescription(failure.getMessage());
+    } else if (failure instanceof ConflictException) {
+      return Status.FAILED_PRECONDITION.withDescription(failure.getMessage());
+    }
+    LoggerFactory.getLogger(Replies.class).error("A call failed", failure);
+    return Status.INTERNAL.withDescription("The call failed; see the authority node's log");
+  }
+}
