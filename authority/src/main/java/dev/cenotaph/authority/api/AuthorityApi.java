@@ -1,0 +1,46 @@
+package dev.cenotaph.authority.api;
+
+import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.client.ClientOptions;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Channels;
+import java.util.function.Consumer;
+
+/** The authority's HTTP routes, and the connections to the stores that some of them read. */
+public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
+  private final Authority authority;
+  private final AuditLog audit;
+  private final CenotaphClient client;
+
+  public AuthorityApi(NodeConfig config, Authority authority, AuditLog audit) {
+    this.authority = authority;
+    this.audit = audit;
+    client =
+        new CenotaphClient(
+            config.cluster(), address -> Channels.peer(config, address), ClientOptions.DEFAULT);
+  }
+
+  @Override
+  public void accept(Routes routes) {
+    routes.explain(UnavailableException.class, e -> new Problem(503, e.getMessage()));
+    routes.explain(ConflictException.class, e -> new Problem(409, e.getMessage()));
+    RegisteredStores stores = new RegisteredStores(authority, client);
+    new ErasureRoutes(authority).addTo(routes);
+    new SubjectRoutes(authority, stores).addTo(routes);
+    routes.get("/v1/stores", stores::list, Calls.READERS);
+    routes.get("/v1/audit", new AuditListing(authority, audit), Calls.READERS);
+    routes.get("/v1/subjects/{subject}/export", new Export(authority, stores), Role.OPERATOR);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.cenotaph.authority.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import io.javalin.http.Context;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** What the routes share: reading parameters, waiting for answers and writing times. */
+final class Calls {
+  static final Role[] READERS = {Role.OPERATOR, Role.AUDITOR};
+
+  private Calls() {}
+
+  /** Blocks the handler's thread, so that no answer is written on one of the node's own loops. */
+  static <T> T await(CompletableFuture<T> answer) {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
+      throw e;
+    }
+  }
+
+  static String subject(Context context) {
+    return Ids.subject(context.pathParam("subject"));
+  }
+
+  /** The subject that a list is narrowed to, or the empty string. */
+  static String subjectFilter(Context context) {
+    String subject = context.queryParam("subject");
+    // A filter that cannot be decoded, or is misspelt, must not widen the list to everyone.
+    checkArgument(
+        subject != null || !context.queryParamMap().containsKey("subject"),
+        "A subject id must be percent-encoded");
+    return subject == null ? "" : Ids.subject(subject);
+  }
+
+  /** Rejects any query parameter other than these. */
+  static void allowParameters(Context context, String... names) {
+    List<String> known = List.of(names);
+    for (String name : context.queryParamMap().keySet()) {
+      checkArgument(
+          name.isEmpty() || known.contains(name),
+          "Unknown parameter \"%s\"; the parameters here are %s",
+          name,
+          known);
+    }
+  }
+
+  static int limit(Context context) {
+    String text = context.queryParam("limit");
+    Long limit = text == null ? Long.valueOf(Limits.PAGE_ROWS) : Longs.tryParse(text);
+    checkArgument(
+        limit != null && limit >= 1 && limit <= Limits.PAGE_ROWS,
+        "The limit must be a number from 1 to %s",
+        Limits.PAGE_ROWS);
+    return limit.intValue();
+  }
+
+  /** The positions in the request's cursor, which are all 0 on the first page. */
+  static long[] cursor(Context context, int positions) {
+    String text = context.queryParam("cursor");
+    if (text == null || text.isEmpty()) {
+      return new long[positions];
+    }
+    checkArgument(
+        text.matches("[0-9]{1,18}(-[0-9]{1,18}){" + (positions - 1) + "}"),
+        "The cursor must be the \"next\" of an earlier page of this list");
+    return Splitter.on('-').splitToStream(text).mapToLong(Long::parseLong).toArray();
+  }
+
+  /** RFC 3339 in UTC, or null for a time that has not come. */
+  static @Nullable String time(long epochMs) {
+    return epochMs == 0 ? null : Instant.ofEpochMilli(epochMs).toString();
+  }
+
+  /** Up to {@code limit} acts that follow a position: one subject's, or all if it is empty. */
+  static List<Act> acts(Authority authority, String subject, long afterPosition, int limit) {
+    if (subject.isEmpty()) {
+      return await(authority.acts(afterPosition, limit));
+    }
+    return await(authority.history(subject)).stream()
+        .filter(act -> act.position() > afterPosition)
+        .limit(limit)
+        .toList();
+  }
+
+  /** A change that expects the given generation, or any if it is null. */
+  static SubjectChange change(String subject, @Nullable Long expectedGeneration) {
+    SubjectChange.Builder change = SubjectChange.newBuilder().setSubject(Ids.subject(subject));
+    if (expectedGeneration != null) {
+      checkArgument(expectedGeneration >= Generations.FIRST, "A generation is 1 or more");
+      change.setExpectedGeneration(expectedGeneration);
+    }
+    return change.build();
+  }
+}

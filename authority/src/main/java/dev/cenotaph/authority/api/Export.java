@@ -1,0 +1,147 @@
+package dev.cenotaph.authority.api;
+
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.SubjectState;
+import io.grpc.StatusRuntimeException;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Streams one subject's rows from every registered store as JSON Lines, each page read through its
+ * store's gate. An export that ends in good order is whole. Anything else throws, which is an error
+ * status before the first bytes have left and a cut connection after.
+ */
+final class Export implements Handler {
+  private static final int MAX_AT_ONCE = 16;
+
+  private final Authority authority;
+  private final RegisteredStores stores;
+  private final Semaphore running = new Semaphore(MAX_AT_ONCE);
+
+  Export(Authority authority, RegisteredStores stores) {
+    this.authority = authority;
+    this.stores = stores;
+  }
+
+  @Override
+  public void handle(Context context) throws IOException, InterruptedException {
+    String subject = Calls.subject(context);
+    if (!running.tryAcquire()) {
+      throw new Problem(429, "This node is already running " + MAX_AT_ONCE + " exports");
+    }
+    try {
+      SubjectState before = Calls.await(authority.subject(subject));
+      context.contentType("application/x-ndjson");
+      if (!before.getErased()) {
+        copyAll(before, context.res().getOutputStream());
+      }
+    } finally {
+      running.release();
+    }
+  }
+
+  private void copyAll(SubjectState before, OutputStream out)
+      throws IOException, InterruptedException {
+    String subject = before.getSubject();
+    List<String> names = stores.names();
+    // A store that is down is found now, while the answer can still be a status that names it.
+    List<CompletableFuture<RowPage>> probes =
+        names.stream().map(name -> stores.ask(name, store -> store.list(subject, "", 1))).toList();
+    for (int i = 0; i < names.size(); i++) {
+      read(names.get(i), probes.get(i));
+    }
+    for (String name : names) {
+      copy(stores.open(name), before, out);
+    }
+    requireUnchanged(before);
+  }
+
+  private void copy(StoreClient store, SubjectState before, OutputStream out)
+      throws IOException, InterruptedException {
+    String cursor = "";
+    do {
+      RowPage page = read(store.name(), store.list(before.getSubject(), cursor, Limits.PAGE_ROWS));
+      for (Row row : page.getRowsList()) {
+        if (!writeLine(store, row, out)) {
+          requireUnchanged(before);
+          throw new Problem(409, "A row was deleted during the export; ask again");
+        }
+      }
+      cursor = page.getNext();
+    } while (!cursor.isEmpty());
+  }
+
+  /** An erasure hides the remaining rows, and a store's last page then looks like any other. */
+  private void requireUnchanged(SubjectState before) {
+    SubjectState now = Calls.await(authority.subject(before.getSubject()));
+    if (now.getGeneration() != before.getGeneration()) {
+      throw new Problem(409, "The subject was erased during the export");
+    }
+  }
+
+  /** Returns false if the row's value, too large for its page, is no longer there. */
+  private static boolean writeLine(StoreClient store, Row row, OutputStream out)
+      throws IOException, InterruptedException {
+    String head =
+        "{\"store\":%s,\"key\":%s,\"generation\":%s,\"value\":\""
+            .formatted(
+                Json.MAPPER.writeValueAsString(store.name()),
+                Json.MAPPER.writeValueAsString(row.getKey()),
+                row.getGeneration());
+    out.write(head.getBytes(StandardCharsets.UTF_8));
+    try (OutputStream base64 = Base64.getEncoder().wrap(new LeftOpen(out))) {
+      if (row.getSize() <= row.getValue().size()) {
+        row.getValue().writeTo(base64);
+      } else if (!store.download(row.getSubject(), row.getKey(), base64)) {
+        return false;
+      }
+    } catch (StatusRuntimeException e) {
+      throw unreadable(store.name(), e);
+    }
+    out.write("\"}\n".getBytes(StandardCharsets.UTF_8));
+    return true;
+  }
+
+  private static RowPage read(String store, CompletableFuture<RowPage> page) {
+    try {
+      return page.join();
+    } catch (CompletionException e) {
+      throw unreadable(store, e);
+    }
+  }
+
+  private static Problem unreadable(String store, Throwable failure) {
+    return new Problem(503, "Cannot read " + store + ": " + RegisteredStores.explain(failure))
+        .with("store", store);
+  }
+
+  /** The encoder writes its last bytes only when closed, and would close the response with it. */
+  private static final class LeftOpen extends FilterOutputStream {
+    LeftOpen(OutputStream out) {
+      super(out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      out.write(bytes, offset, length);
+    }
+
+    @Override
+    public void close() {}
+  }
+}
