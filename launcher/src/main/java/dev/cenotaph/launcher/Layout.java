@@ -27,6 +27,11 @@ public record Layout(Path dir, ClusterFile cluster) {
     return Files.exists(clusterFile(dir));
   }
 
+  public static ClusterFile readClusterFile(Path dir) {
+    checkArgument(exists(dir), "%s holds no cluster; \"cenotaph up\" creates one", dir);
+    return ClusterFile.read(clusterFile(dir));
+  }
+
   /** Lays out a new cluster, with new tokens, in a folder that holds none. */
   public static Layout create(Path dir, Plan plan) throws IOException {
     checkArgument(!exists(dir), "%s already holds a cluster", dir);
@@ -50,8 +55,8 @@ public record Layout(Path dir, ClusterFile cluster) {
 
   /** Opens the folder of a cluster that was laid out earlier. */
   public static Layout open(Path dir) throws IOException {
-    checkArgument(exists(dir), "%s holds no cluster; \"cenotaph up\" creates one", dir);
-    Layout layout = new Layout(dir.toRealPath(), ClusterFile.read(clusterFile(dir)));
+    ClusterFile cluster = readClusterFile(dir);
+    Layout layout = new Layout(dir.toRealPath(), cluster);
     // The paths inside are absolute, so the nodes of a copy would run on the original's data.
     NodeSpec first = layout.cluster().nodes().get(0);
     checkArgument(

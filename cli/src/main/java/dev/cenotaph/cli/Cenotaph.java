@@ -1,0 +1,91 @@
+package dev.cenotaph.cli;
+
+import dev.cenotaph.cli.cluster.AcceptLossCommand;
+import dev.cenotaph.cli.cluster.BackupCommand;
+import dev.cenotaph.cli.cluster.DownCommand;
+import dev.cenotaph.cli.cluster.StartCommand;
+import dev.cenotaph.cli.cluster.StopCommand;
+import dev.cenotaph.cli.cluster.UpCommand;
+import dev.cenotaph.cli.operator.AuditCommand;
+import dev.cenotaph.cli.operator.EraseCommand;
+import dev.cenotaph.cli.operator.ExportCommand;
+import dev.cenotaph.cli.operator.ReopenCommand;
+import dev.cenotaph.cli.operator.StatusCommand;
+import dev.cenotaph.cli.remote.Failure;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code cenotaph} command. */
+@Command(
+    name = "cenotaph",
+    description = "Erases a person from many independent stores, and keeps them erased.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      StartCommand.class,
+      StopCommand.class,
+      BackupCommand.class,
+      AcceptLossCommand.class,
+      EraseCommand.class,
+      StatusCommand.class,
+      ExportCommand.class,
+      AuditCommand.class,
+      ReopenCommand.class,
+      HelpCommand.class
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Done",
+      "1:Failed",
+      "2:Bad arguments or a bad file; nothing was changed",
+      "3:An erasure is acknowledged, but was still partial when the wait ended",
+      "4:Refused by the cluster, or not confirmed at the prompt",
+      "5:The cluster did not answer; asking again is safe"
+    },
+    footer = {
+      "%nExamples:",
+      "  cenotaph demo",
+      "  cenotaph up --dir run",
+      "  cenotaph erase cus-1042 --wait --dir run"
+    })
+public final class Cenotaph {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Cenotaph())
+        // "@name" is a valid subject id, and must not be read as a file of arguments.
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Cenotaph::reportUsage)
+        .setExecutionExceptionHandler(Cenotaph::report);
+  }
+
+  private static int reportUsage(ParameterException e, String[] args) {
+    CommandLine command = e.getCommandLine();
+    command.getErr().println("cenotaph: " + e.getMessage());
+    UnmatchedArgumentException.printSuggestions(e, command.getErr());
+    command.getErr().println("See \"" + command.getCommandSpec().qualifiedName() + " --help\".");
+    return Failure.Kind.BAD_INPUT.exitCode;
+  }
+
+  private static int report(Exception e, CommandLine command, ParseResult parsed) throws Exception {
+    Failure failure = Failure.explain(e).orElseThrow(() -> e);
+    command.getErr().println("cenotaph: " + failure.getMessage());
+    return failure.kind().exitCode;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.cenotaph.cli.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.Plan;
+import dev.cenotaph.launcher.Ports;
+import dev.cenotaph.launcher.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Start a cluster on this machine, and wait until every node serves.",
+      "A folder that holds a cluster keeps its data, ports and topology."
+    },
+    footer = {
+      "  cenotaph up --dir run",
+      "  cenotaph up --dir big --base-port 8000 --topology topology.json"
+    })
+public final class UpCommand extends ClusterCommand {
+  private record Result(String clusterFile, int nodes, String authority) {}
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "The first of the loopback ports to use. Default: " + Ports.DEFAULT_BASE + ".")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      description = "Default: 3 authority nodes and the 14 standard stores.")
+  @Nullable Path topologyFile;
+
+  @Override
+  protected void run() throws IOException {
+    Topology topology = topologyFile == null ? Topology.standard() : Topology.read(topologyFile);
+    Layout layout =
+        Layout.exists(dir)
+            ? reuse(topology)
+            : Layout.create(
+                dir, new Plan(topology, Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE)));
+    LocalCluster.of(layout).up();
+    Result result =
+        new Result(
+            Layout.clusterFile(layout.dir()).toString(),
+            layout.nodes().size(),
+            layout.cluster().map().authority().get(0).http());
+    print(
+        result,
+        "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s"
+            .formatted(result.nodes(), result.authority(), result.clusterFile()));
+  }
+
+  private Layout reuse(Topology topology) throws IOException {
+    Layout layout = Layout.open(dir);
+    checkArgument(
+        basePort == null || basePort == layout.basePort(),
+        "The cluster in %s has the base port %s, which cannot change; leave out --base-port",
+        dir,
+        layout.basePort());
+    checkArgument(
+        topologyFile == null || topology.equals(layout.topology()),
+        "The cluster in %s has another topology; leave out --topology, or use a new folder",
+        dir);
+    return layout;
+  }
+}

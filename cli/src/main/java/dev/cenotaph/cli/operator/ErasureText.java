@@ -1,0 +1,54 @@
+package dev.cenotaph.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An erasure in words. */
+final class ErasureText {
+  private static final String ROW = "  %-22s %12s %8s  %s";
+
+  private ErasureText() {}
+
+  static String headline(String id, String subject, List<String> pendingStores) {
+    return "Erasure %s of %s is %s."
+        .formatted(
+            id,
+            subject,
+            pendingStores.isEmpty()
+                ? "complete"
+                : "partial, waiting for " + String.join(", ", pendingStores));
+  }
+
+  /** The headline and a line for each store, from the HTTP API's form of an erasure. */
+  static String full(JsonNode erasure) {
+    List<String> pending =
+        erasure.path("pending_stores").valueStream().map(JsonNode::asText).toList();
+    List<String> lines = new ArrayList<>();
+    lines.add(headline(erasure.path("id").asText(), erasure.path("subject").asText(), pending));
+    lines.add(ROW.formatted("STORE", "ROWS REMOVED", "ATTEMPTS", "VERIFIED EMPTY"));
+    erasure
+        .path("stores")
+        .forEachEntry(
+            (store, progress) ->
+                lines.add(
+                    ROW.formatted(
+                        store,
+                        progress.path("rows_removed").asLong(),
+                        progress.path("attempts").asLong(),
+                        verified(progress))));
+    return String.join("\n", lines);
+  }
+
+  private static String verified(JsonNode progress) {
+    if (progress.hasNonNull("verified_at")) {
+      return progress.get("verified_at").asText();
+    }
+    if (progress.path("retired").asBoolean()) {
+      return "never: the store is retired";
+    }
+    return progress.hasNonNull("last_error")
+        ? "not yet: " + progress.get("last_error").asText()
+        : "not yet";
+  }
+}

@@ -1,0 +1,106 @@
+package dev.cenotaph.cli.operator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "status",
+    description = "Show a subject and its latest erasure, one erasure, or the nodes.",
+    footer = {
+      "  cenotaph status --dir run",
+      "  cenotaph status cus-1042 --dir run",
+      "  cenotaph status --erasure 17 --json --dir run"
+    })
+public final class StatusCommand extends ClusterCommand {
+  private record NodeState(
+      String name,
+      @Nullable String store,
+      String http,
+      boolean serving,
+      @Nullable String problem) {}
+
+  @Parameters(paramLabel = "SUBJECT", arity = "0..1", description = "A subject's id.")
+  @Nullable String subject;
+
+  @Option(names = "--erasure", paramLabel = "ID", description = "An erasure's id.")
+  @Nullable Long erasureId;
+
+  @Override
+  protected void run() throws IOException {
+    checkArgument(subject == null || erasureId == null, "Give a subject or --erasure, not both");
+    HttpApi api = httpApi();
+    if (subject != null) {
+      showSubject(api, subject);
+    } else if (erasureId != null) {
+      JsonNode erasure = api.erasure(erasureId);
+      print(erasure, ErasureText.full(erasure));
+    } else {
+      showNodes(api);
+    }
+  }
+
+  private void showSubject(HttpApi api, String id) throws IOException {
+    ObjectNode state = (ObjectNode) api.subject(id);
+    String text =
+        "%s is %s, at generation %d."
+            .formatted(
+                id,
+                state.path("erased").asBoolean() ? "erased" : "live",
+                state.path("generation").asLong());
+    AtomicLong latest = new AtomicLong();
+    api.audit(
+        id,
+        event -> {
+          if (event.path("type").asText().equals("erasure_requested")) {
+            latest.accumulateAndGet(event.path("erasure_id").asLong(), Math::max);
+          }
+        });
+    JsonNode erasure = latest.get() == 0 ? null : api.erasure(latest.get());
+    print(
+        state.set("erasure", erasure),
+        erasure == null ? text : text + "\n" + ErasureText.full(erasure));
+  }
+
+  private void showNodes(HttpApi api) {
+    List<NodeState> nodes =
+        clusterFile().nodes().parallelStream().map(node -> probe(api, node)).toList();
+    print(
+        Map.of("nodes", nodes),
+        nodes.stream()
+            .map(
+                node ->
+                    "%-24s %-24s %s"
+                        .formatted(
+                            node.name(), node.http(), node.serving() ? "serving" : node.problem()))
+            .collect(Collectors.joining("\n")));
+  }
+
+  private static NodeState probe(HttpApi api, NodeSpec node) {
+    String problem = null;
+    try {
+      if (node.store() == null) {
+        api.checkReady(node.name());
+      } else {
+        problem = api.storeStatus(node.name()).path("not_serving").textValue();
+      }
+    } catch (Failure | IOException e) {
+      problem = e.getMessage();
+    }
+    return new NodeState(node.name(), node.store(), node.http(), problem == null, problem);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.cenotaph.cli.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The calls of the HTTP API that the command line makes. Each fails with a {@link Failure}. */
+public final class HttpApi {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Longer than a node waits for the authority before it gives up and says so. */
+  private static final Duration AUTHORITY_TIMEOUT = Duration.ofSeconds(15);
+
+  /** For work that grows with a store's size. */
+  private static final Duration NO_TIMEOUT = Duration.ZERO;
+
+  private final ClusterMap cluster;
+  private final String token;
+
+  public HttpApi(ClusterMap cluster, String token) {
+    this.cluster = cluster;
+    this.token = token;
+  }
+
+  public JsonNode subject(String subject) throws IOException {
+    return json(askAuthority("/v1/subjects/" + encode(subject)));
+  }
+
+  public JsonNode erasure(long id) throws IOException {
+    return json(askAuthority("/v1/erasures/" + id));
+  }
+
+  /** Passes on each of a subject's audit events, page after page. */
+  public void audit(String subject, Consumer<JsonNode> events) throws IOException {
+    String first = "/v1/audit?subject=" + encode(subject);
+    String path = first;
+    while (true) {
+      JsonNode page = json(askAuthority(path));
+      page.path("items").forEach(events);
+      if (!page.hasNonNull("next")) {
+        return;
+      }
+      path = first + "&cursor=" + URLEncoder.encode(page.get("next").asText(), UTF_8);
+    }
+  }
+
+  /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */
+  public void export(String subject, OutputStream to) throws IOException {
+    InputStream rows = askAuthority("/v1/subjects/" + encode(subject) + "/export");
+    try (rows) {
+      rows.transferTo(to);
+    } catch (IOException e) {
+      throw new Failure(
+          Failure.Kind.UNAVAILABLE, "The export broke off and is incomplete: " + e.getMessage());
+    }
+  }
+
+  /** Returns if the node serves, and otherwise says why not. */
+  public void checkReady(String node) throws IOException {
+    json(send(cluster.node(node), "GET", "/readyz", STATUS_TIMEOUT));
+  }
+
+  public JsonNode storeStatus(String node) throws IOException {
+    return json(send(storeNode(node), "GET", "/v1/status", STATUS_TIMEOUT));
+  }
+
+  public JsonNode backup(String node) throws IOException {
+    return json(send(storeNode(node), "POST", "/v1/backup", NO_TIMEOUT));
+  }
+
+  public void acceptLoss(String node) throws IOException {
+    send(storeNode(node), "POST", "/v1/accept-loss", NO_TIMEOUT).close();
+  }
+
+  /** The node, or an {@link IllegalArgumentException} if it is no store's. */
+  public NodeSpec storeNode(String name) {
+    NodeSpec node = cluster.node(name);
+    if (node.store() == null) {
+      throw new IllegalArgumentException(name + " is an authority node; name a store's node");
+    }
+    return node;
+  }
+
+  private InputStream askAuthority(String path) {
+    List<String> refusals = new ArrayList<>();
+    for (NodeSpec node : cluster.authority()) {
+      try {
+        return send(node, "GET", path, AUTHORITY_TIMEOUT);
+      } catch (Failure e) {
+        if (e.kind() != Failure.Kind.UNAVAILABLE) {
+          throw e;
+        }
+        refusals.add(e.getMessage());
+      }
+    }
+    throw Failure.unavailable(String.join("; ", refusals.stream().distinct().toList()));
+  }
+
+  // HttpURLConnection, because java.net.http.HttpClient takes longer to set up than a command runs.
+  private InputStream send(NodeSpec node, String method, String path, Duration timeout) {
+    try {
+      HttpURLConnection call =
+          (HttpURLConnection) URI.create(node.http() + path).toURL().openConnection(Proxy.NO_PROXY);
+      call.setRequestMethod(method);
+      call.setRequestProperty("Authorization", "Bearer " + token);
+      call.setConnectTimeout(Math.toIntExact(CONNECT_TIMEOUT.toMillis()));
+      call.setReadTimeout(Math.toIntExact(timeout.toMillis()));
+      if (call.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST) {
+        return call.getInputStream();
+      }
+      throw Failure.ofHttp(
+          call.getResponseCode(), json(call.getErrorStream()).path("detail").asText());
+    } catch (IOException e) {
+      throw new Failure(
+          Failure.Kind.UNAVAILABLE, node.name() + " is unreachable: " + e.getMessage());
+    }
+  }
+
+  private static JsonNode json(InputStream body) throws IOException {
+    try (body) {
+      return body == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(body);
+    }
+  }
+
+  /** A valid id has no space, so form encoding suits a path too, once dots cannot mean "up". */
+  private static String encode(String subject) {
+    return URLEncoder.encode(Ids.subject(subject), UTF_8).replace(".", "%2E");
+  }
+}
