@@ -1,0 +1,95 @@
+package dev.cenotaph.authority;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.audit.AuditMachine;
+import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.rpc.ErasuresService;
+import dev.cenotaph.authority.rpc.ParticipationService;
+import dev.cenotaph.authority.rpc.PeerService;
+import dev.cenotaph.authority.rpc.RemotePeer;
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.authority.service.Peer;
+import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.http.HttpServer;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.rpc.Servers;
+import io.grpc.Server;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Wires one authority node to its disk, threads and ports. */
+public final class AuthorityServer implements AutoCloseable {
+  /** In the order started. */
+  private final List<AutoCloseable> parts = new ArrayList<>();
+
+  private AuthorityServer() {}
+
+  /** Returns once the node listens. It serves when it has caught up with the others. */
+  public static AuthorityServer start(Node node) throws IOException {
+    AuthorityServer server = new AuthorityServer();
+    server.open(node);
+    return server;
+  }
+
+  private void open(Node node) throws IOException {
+    NodeConfig config = node.config();
+    Path data = Path.of(config.self().dataDir());
+    FenceMachine fences = own(new FenceMachine(data.resolve("state"), config.cluster().id()));
+    AuditMachine refusals = own(new AuditMachine(data.resolve("audit")));
+    Replication replication = own(new Replication(config, fences, refusals));
+
+    AuthorityNode logic =
+        new AuthorityNode(
+            config.cluster(),
+            new Replica(replication.fence(), fences),
+            peers(config),
+            new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
+    Authority authority = logic.operations();
+    AuditLog audit =
+        new AuditLog(refusals, replication.audit(), own(new ThreadLoop("audit-reads")));
+
+    Server rpc =
+        Servers.start(
+            config,
+            node.grants(),
+            List.of(
+                replication.service(),
+                new PeerService(logic),
+                new ParticipationService(logic, audit::record),
+                new ErasuresService(authority, audit::streamRefusals)));
+    parts.add(rpc::shutdownNow);
+    own(HttpServer.start(node, authority::ready, routes -> {}));
+    Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
+        .description("Entries of the fence log that this node has applied")
+        .register(node.meters());
+    replication.start();
+  }
+
+  private List<Peer> peers(NodeConfig config) {
+    return config.cluster().authority().stream()
+        .filter(other -> !other.name().equals(config.name()))
+        .<Peer>map(other -> own(new RemotePeer(config, other)))
+        .toList();
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.add(part);
+    return part;
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (AutoCloseable part : Lists.reverse(parts)) {
+      part.close();
+    }
+  }
+}
