@@ -1,0 +1,108 @@
+package dev.cenotaph.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FenceLogTest {
+  @TempDir Path folder;
+
+  @Test
+  void keepsEveryShapeOfIdExactly() {
+    String uuid = "123e4567-e89b-12d3-a456-426614174000";
+    List<Fence> fences =
+        List.of(
+            fence(uuid, 2),
+            fence("123E4567-E89B-12D3-A456-426614174000", 2),
+            fence("../x", 2),
+            fence("~".repeat(128), 2),
+            fence(uuid, 3));
+    try (FenceLog log = open()) {
+      log.append(fences);
+    }
+    try (FenceLog log = open()) {
+      assertThat(log.read(1, 5)).isEqualTo(fences);
+      assertThat(log.generation(uuid)).isEqualTo(3);
+      assertThat(log.history(uuid)).containsExactly(1, 5);
+      assertThat(log.generation("../X")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void findsEveryTombstoneAndNoOtherAcrossSegments() {
+    int count = FenceSegment.CAPACITY + 1000;
+    List<Fence> fences = IntStream.range(0, count).mapToObj(i -> fence(id(i), 2)).toList();
+    LogHead early;
+    try (FenceLog log = open()) {
+      log.append(fences.subList(0, 100));
+      early = log.head();
+      LogHead predicted = log.headAfter(fences.subList(100, count));
+      log.append(fences.subList(100, count));
+      assertThat(log.head()).isEqualTo(predicted);
+    }
+    try (FenceLog log = open()) {
+      assertThat(log.headAt(100)).isEqualTo(early);
+      assertThat(log.read(count - 1500, count)).isEqualTo(fences.subList(count - 1501, count));
+      assertThat(IntStream.range(0, 2 * count).filter(i -> log.generation(id(i)) == 2).toArray())
+          .isEqualTo(IntStream.range(0, count).toArray());
+    }
+    try (FenceLog log = new FenceLog(new FolderDisk(folder), "cluster", 100)) {
+      assertThat(log.head()).isEqualTo(early);
+      assertThat(log.generation(id(100))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void dropsATornTailAndCarriesOn() throws IOException {
+    try (FenceLog log = open()) {
+      log.append(List.of(fence("a", 2), fence("b", 2)));
+    }
+    Path file = folder.resolve("fences-0");
+    byte[] whole = Files.readAllBytes(file);
+    for (int cut = 1; cut <= 7; cut++) {
+      Files.write(file, Arrays.copyOf(Arrays.copyOf(whole, whole.length - cut), whole.length + 9));
+      try (FenceLog log = open()) {
+        assertThat(log.position()).isEqualTo(1);
+        log.append(List.of(fence("b", 2)));
+      }
+      assertThat(file).hasBinaryContent(whole);
+    }
+  }
+
+  @Test
+  void refusesALaterFormat() throws IOException {
+    Files.writeString(folder.resolve("fences-0"), "cenotaph fences 2\nanything");
+    assertThatIllegalStateException().isThrownBy(this::open).withMessageContaining("later release");
+  }
+
+  @Test
+  void aGenerationNeverGoesBack() {
+    try (FenceLog log = open()) {
+      log.append(List.of(fence("a", 2), fence("a", 3)));
+      assertThatIllegalStateException().isThrownBy(() -> log.append(List.of(fence("a", 2))));
+    }
+  }
+
+  private FenceLog open() {
+    return new FenceLog(new FolderDisk(folder), "cluster");
+  }
+
+  private static String id(int i) {
+    return new UUID(i * 0x9e3779b97f4a7c15L, i).toString();
+  }
+
+  private static Fence fence(String subject, long generation) {
+    return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Stands in for all of a node's loops, and runs only when a test lets time pass. */
+final class ManualLoop implements Loop {
+  private record Task(long at, long order, Runnable run) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
+  private long now;
+  private long scheduled;
+
+  void pass(Duration time) {
+    long until = now + time.toNanos();
+    while (!tasks.isEmpty() && tasks.peek().at <= until) {
+      now = tasks.peek().at;
+      tasks.remove().run.run();
+    }
+    now = until;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(Duration.ZERO, task);
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    tasks.add(new Task(now + delay.toNanos(), scheduled++, task));
+  }
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public long epochMillis() {
+    return now / 1_000_000;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.cenotaph.participant;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.SweepReport;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SagaTest extends Scenario {
+  @Test
+  void waitsForAWriteAdmittedBeforeTheFence() {
+    Batch slow = new Batch(new Row("gone", 1));
+    slow.mayLand = new CompletableFuture<>();
+    node.gate().write(slow);
+    pass(5);
+    long erasure = authority.fence("gone");
+    pass(2000);
+    assertThat(authority.confirmed.contains(erasure)).isFalse();
+
+    slow.mayLand.complete(null);
+    pass(10);
+    assertThat(authority.confirmed.contains(erasure)).isTrue();
+    assertThat(rows).isEmpty();
+  }
+
+  @Test
+  void aSweeperThatLeavesARowIsNeverConfirmed() {
+    write(new Row("gone", 1));
+    sweeperSkips.add("gone");
+    long erasure = authority.fence("gone");
+    pass(60_000);
+
+    assertThat(authority.confirmed.contains(erasure)).isFalse();
+    assertThat(progress.contains(erasure)).isFalse();
+    assertThat(authority.reports)
+        .hasSizeBetween(5, 15)
+        .allMatch(report -> report.getLastError().contains("verifier found 1"));
+  }
+
+  @Test
+  void aFailingSubjectHoldsUpNoOtherAndFinishesOnceMended() {
+    sweeperFailsOn.add("s7");
+    for (int i = 1; i <= 600; i++) {
+      authority.fence("s" + i);
+    }
+    pass(1000);
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, 600).minus(Positions.of(7)));
+
+    sweeperFailsOn.clear();
+    pass(5000);
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, 600));
+  }
+
+  @Test
+  void aHugeSubjectIsSweptInChunksAndCountedOnce() {
+    rows.addAll(Collections.nCopies(50_000, new Row("whale", 1)));
+    authority.fence("whale");
+    pass(2000);
+
+    assertThat(rows).isEmpty();
+    assertThat(authority.reports).extracting(SweepReport::getRowsRemoved).containsExactly(50_000L);
+  }
+
+  @Test
+  void restoredDataIsQuarantinedAndTheLateSweepSparesAReopenedSubject() {
+    authority.fence("back");
+    pass(1000);
+    authority.fence("back");
+    write(new Row("back", 3));
+
+    rows.add(new Row("back", 1));
+    progress = Positions.NONE;
+    sweeperSkips.add("back");
+    restart();
+    pass(1000);
+    assertThat(node.condition()).isEqualTo(Condition.QUARANTINED);
+    assertThat(node.gate().read(filter -> completedFuture(0))).isCompletedExceptionally();
+
+    sweeperSkips.clear();
+    pass(5000);
+    assertThat(node.condition()).isEqualTo(Condition.SERVING);
+    assertThat(rows).containsExactly(new Row("back", 3));
+  }
+
+  @Test
+  void aNodeThatWasOnlyDownServesWhileItWorksOffItsBacklog() {
+    write(new Row("gone", 1));
+    sweeperSkips.add("gone");
+    authority.fence("gone");
+    restart();
+    pass(100);
+
+    assertThat(write(new Row("live", 1)).admitted).hasSize(1);
+    assertThat(node.gate().read(filter -> completedFuture(filter.shows("gone", 1))))
+        .satisfies(read -> pass(5))
+        .isCompletedWithValue(false);
+  }
+}

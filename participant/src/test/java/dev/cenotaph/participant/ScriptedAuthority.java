@@ -1,0 +1,119 @@
+package dev.cenotaph.participant;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.RecordReply;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.SweepReport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.ObjIntConsumer;
+
+/** Three authority members whose every move a test dictates. */
+final class ScriptedAuthority implements AuthorityLink {
+  FenceLog log;
+  final long[] applied = new long[3];
+  final boolean[] silent = new boolean[3];
+  final Set<Refusal> audited = new LinkedHashSet<>();
+  final List<SweepReport> reports = new ArrayList<>();
+  final List<Runnable> heldReplies = new ArrayList<>();
+  boolean holdsReplies;
+  boolean auditDown;
+  Positions confirmed = Positions.NONE;
+  long incarnation;
+  private ObjIntConsumer<BarrierReply> listener;
+
+  ScriptedAuthority(FenceLog log) {
+    this.log = log;
+  }
+
+  /** Erases or reopens a subject on every member. No notice is sent. */
+  long fence(String subject) {
+    long generation = log.generation(subject) + 1;
+    log.append(List.of(Fence.newBuilder().setSubject(subject).setGeneration(generation).build()));
+    Arrays.fill(applied, log.position());
+    return log.position();
+  }
+
+  @Override
+  public int members() {
+    return applied.length;
+  }
+
+  @Override
+  public void listen(ObjIntConsumer<BarrierReply> newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public void barrier(int member, BarrierRequest request) {
+    long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());
+    BarrierReply reply =
+        BarrierReply.newBuilder()
+            .setRound(request.getRound())
+            .setStanding(standing(request.getFrom().getNumber()))
+            .setApplied(applied[member])
+            .addAllFences(log.read(request.getPosition() + 1, through))
+            .setThrough(log.headAt(through))
+            .build();
+    if (holdsReplies) {
+      heldReplies.add(() -> listener.accept(reply, member));
+    } else if (!silent[member]) {
+      listener.accept(reply, member);
+    }
+  }
+
+  @Override
+  public CompletionStage<StartReply> start(int member, StartRequest request) {
+    return completedFuture(
+        StartReply.newBuilder()
+            .setStanding(Standing.CURRENT)
+            .setIncarnation(++incarnation)
+            .setConfirmed(confirmed.toMessage())
+            .setHead(log.head())
+            .build());
+  }
+
+  @Override
+  public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
+    confirmed = confirmed.plus(Positions.from(receipt.getVerified()));
+    reports.addAll(receipt.getReportsList());
+    Standing standing = standing(receipt.getFrom().getNumber());
+    return completedFuture(ReceiptReply.newBuilder().setStanding(standing).build());
+  }
+
+  @Override
+  public CompletionStage<LogHead> head(int member) {
+    return completedFuture(log.head());
+  }
+
+  @Override
+  public CompletionStage<RecordReply> record(int member, RefusalBatch batch) {
+    if (auditDown) {
+      return new CompletableFuture<>();
+    }
+    audited.addAll(batch.getRefusalsList());
+    return completedFuture(RecordReply.getDefaultInstance());
+  }
+
+  private Standing standing(long number) {
+    return number < incarnation ? Standing.SUPERSEDED : Standing.CURRENT;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.cenotaph.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonTest {
+  @Test
+  void readsAFileSavedWithAByteOrderMark() {
+    assertThat(parse("\uFEFF{\"name\": \"a\", \"kind\": \"blob\",\r\n \"shards\": 2}"))
+        .isEqualTo(new StoreSpec("a", StoreKind.BLOB, 2, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"name": "a", "kind": "blob", "shards": 1, "shard": 2} | unknown field "shard"
+          {"name": "a", "kind": "blob", "shards": 1.5}           | field "shards"
+          {"name": "a", "kind": "blob", "shards": 0}             | needs at least one shard
+          {"name": "a", "name": "b"}                             | Duplicate field
+          {"name":                                               | malformed JSON at line 1
+          null                                                   | expected a JSON object
+          """)
+  void namesTheCause(String json, String cause) {
+    assertThatIllegalArgumentException().isThrownBy(() -> parse(json)).withMessageContaining(cause);
+  }
+
+  private static StoreSpec parse(String json) {
+    return Json.parse(json.getBytes(UTF_8), StoreSpec.class);
+  }
+}
