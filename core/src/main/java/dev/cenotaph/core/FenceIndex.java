@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
  * Finds the positions that may hold a subject's fences. One thread adds; any may look.
@@ -18,6 +19,7 @@ final class FenceIndex {
   static final long MAX_POSITION = 0xffff_ffffL;
 
   private static final int TABLES = 256;
+  private static final int LOAD_PARTS = 16;
   private static final long[] NO_POSITIONS = {};
 
   private final AtomicReferenceArray<AtomicLongArray> tables = new AtomicReferenceArray<>(TABLES);
@@ -30,8 +32,22 @@ final class FenceIndex {
     }
   }
 
-  void add(String subject, long position) {
-    long hash = hash(subject);
+  /** Adds the ids with these hashes at consecutive positions, using every core if they are many. */
+  void addAll(long[] hashes, long firstPosition) {
+    int parts = hashes.length < FenceSegment.CAPACITY ? 1 : LOAD_PARTS;
+    IntStream.range(0, parts)
+        .parallel()
+        .forEach(
+            part -> {
+              for (int i = 0; i < hashes.length; i++) {
+                if ((hashes[i] & (TABLES - 1)) * parts / TABLES == part) {
+                  add(hashes[i], firstPosition + i);
+                }
+              }
+            });
+  }
+
+  void add(long hash, long position) {
     int which = (int) hash & (TABLES - 1);
     AtomicLongArray table = tables.get(which);
     if (++sizes[which] * 4L > table.length() * 3L) {
@@ -73,7 +89,7 @@ final class FenceIndex {
     table.setRelease(i, entry);
   }
 
-  private static long hash(String subject) {
+  static long hash(String subject) {
     return Hashing.farmHashFingerprint64().hashBytes(subject.getBytes(ISO_8859_1)).asLong();
   }
 }

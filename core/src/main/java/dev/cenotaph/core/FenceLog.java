@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Every erasure and reopening, in order and hash-linked, on disk with an exact index in memory. The
@@ -23,6 +25,8 @@ import java.util.stream.IntStream;
  * #position} shows it. Looking up a subject that was never erased touches no file.
  */
 public final class FenceLog implements AutoCloseable {
+  private static final int LOAD_AT_ONCE = 16;
+
   private final Disk disk;
   private final byte[] origin;
   private final FenceIndex index = new FenceIndex();
@@ -40,9 +44,9 @@ public final class FenceLog implements AutoCloseable {
   public FenceLog(Disk disk, String clusterId, long limit) {
     this.disk = disk;
     origin = Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asBytes();
-    do {
-      openSegment((int) Math.min(FenceSegment.CAPACITY, limit - indexed));
-    } while (last().count() == FenceSegment.CAPACITY);
+    while (segments.isEmpty() || last().count() == FenceSegment.CAPACITY) {
+      loadSegments(limit);
+    }
     head = head(indexed, last().hash());
   }
 
@@ -119,10 +123,10 @@ public final class FenceLog implements AutoCloseable {
             fence.getGeneration() == generation(fence.getSubject()) + 1,
             "The fence at %s does not follow its subject's last",
             indexed + 1);
-        index.add(fence.getSubject(), ++indexed);
+        index.add(FenceIndex.hash(fence.getSubject()), ++indexed);
       }
       if (last().count() == FenceSegment.CAPACITY) {
-        openSegment(0);
+        segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
       }
       done += count;
     }
@@ -146,11 +150,46 @@ public final class FenceLog implements AutoCloseable {
     segments.forEach(segment -> segment.file().close());
   }
 
-  private void openSegment(int limit) {
-    byte[] hash = segments.isEmpty() ? origin : last().hash();
-    Disk.File file = disk.open(fileName(segments.size()));
-    segments.add(
-        new FenceSegment(file, hash, limit, fence -> index.add(fence.getSubject(), ++indexed)));
+  private record Loaded(FenceSegment segment, LongStream.Builder idHashes) {}
+
+  /** Loads the next few files side by side, and deletes any that follow the log's end. */
+  private void loadSegments(long limit) {
+    int first = segments.size();
+    List<Disk.File> files = new ArrayList<>();
+    do {
+      files.add(disk.open(fileName(first + files.size())));
+    } while (files.size() < LOAD_AT_ONCE
+        && files.get(files.size() - 1).size() > FenceSegment.CAPACITY);
+    List<Loaded> loaded =
+        IntStream.range(0, files.size())
+            .parallel()
+            .mapToObj(i -> load(files.get(i), limit - (long) (first + i) * FenceSegment.CAPACITY))
+            .toList();
+    List<long[]> idHashes = new ArrayList<>();
+    for (int i = 0; i < loaded.size(); i++) {
+      FenceSegment segment = loaded.get(i).segment;
+      byte[] hash = segments.isEmpty() ? origin : last().hash();
+      if (i > 0 && last().count() < FenceSegment.CAPACITY) {
+        segment.file().close();
+        disk.delete(fileName(first + i));
+      } else if (segment.follows(hash)) {
+        segment.cutTail();
+        segments.add(segment);
+        idHashes.add(loaded.get(i).idHashes.build().toArray());
+      } else {
+        segments.add(new FenceSegment(segment.file(), hash));
+      }
+    }
+    long[] all = Longs.concat(idHashes.toArray(long[][]::new));
+    index.addAll(all, indexed + 1);
+    indexed += all.length;
+  }
+
+  private static Loaded load(Disk.File file, long limit) {
+    LongStream.Builder hashes = LongStream.builder();
+    return new Loaded(
+        new FenceSegment(file, limit, fence -> hashes.add(FenceIndex.hash(fence.getSubject()))),
+        hashes);
   }
 
   private FenceSegment last() {

@@ -2,6 +2,7 @@ package dev.cenotaph.core;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -22,9 +23,13 @@ final class FenceSegment {
 
   private static final int BLOCK = 64;
   private static final byte[] MAGIC = "cenotaph fences ".getBytes(US_ASCII);
-  private static final byte[] HEADER = "cenotaph fences 1\n".getBytes(US_ASCII);
+  private static final byte[] FORMAT = "cenotaph fences 1\n".getBytes(US_ASCII);
+
+  /** The format line, then the chain's hash before the first entry. */
+  private static final int HEADER_BYTES = FORMAT.length + 32;
 
   private final Disk.File file;
+  private final byte[] hashBefore;
 
   /** Grown by copying, so that a short log costs little. */
   private volatile Block[] blocks = new Block[1];
@@ -37,20 +42,41 @@ final class FenceSegment {
   @SuppressWarnings("ArrayRecordComponent")
   private record Tail(int count, int bytes, byte[] hash) {}
 
-  /** Loads up to {@code limit} entries that continue the chain, and cuts off whatever follows. */
-  FenceSegment(Disk.File file, byte[] hashBefore, int limit, Consumer<Fence> loaded) {
+  /** Starts an empty segment that continues a chain, replacing whatever the file held. */
+  FenceSegment(Disk.File file, byte[] hashBefore) {
     this.file = file;
-    tail = new Tail(0, HEADER.length, hashBefore);
+    this.hashBefore = hashBefore;
+    tail = new Tail(0, HEADER_BYTES, hashBefore);
+    file.truncate(0);
+    file.append(Bytes.concat(FORMAT, hashBefore));
+  }
+
+  /**
+   * Loads up to {@code limit} entries that continue the chain from the hash in the file's header.
+   * It changes nothing, so segments can be loaded side by side and their links checked afterwards.
+   */
+  FenceSegment(Disk.File file, long limit, Consumer<Fence> loaded) {
+    this.file = file;
     byte[] bytes = file.read(0, (int) file.size());
-    if (startsWith(bytes, HEADER)) {
-      Io.run(() -> load(bytes, limit, loaded));
-      file.truncate(tail.bytes);
-    } else if (bytes.length >= HEADER.length && startsWith(bytes, MAGIC)) {
+    boolean whole = bytes.length >= HEADER_BYTES;
+    if (whole && startsWith(bytes, MAGIC) && !startsWith(bytes, FORMAT)) {
       throw new IllegalStateException("The fence log was written by a later release");
-    } else {
-      file.truncate(0);
-      file.append(HEADER);
     }
+    whole &= startsWith(bytes, FORMAT);
+    hashBefore = whole ? Arrays.copyOfRange(bytes, FORMAT.length, HEADER_BYTES) : new byte[0];
+    tail = new Tail(0, HEADER_BYTES, hashBefore);
+    if (whole) {
+      Io.run(() -> load(bytes, Math.min(limit, CAPACITY), loaded));
+    }
+  }
+
+  boolean follows(byte[] hash) {
+    return Arrays.equals(hashBefore, hash);
+  }
+
+  /** Drops whatever follows the entries that were loaded. */
+  void cutTail() {
+    file.truncate(tail.bytes);
   }
 
   int count() {
@@ -109,9 +135,9 @@ final class FenceSegment {
     return hash;
   }
 
-  private void load(byte[] bytes, int limit, Consumer<Fence> loaded) throws IOException {
+  private void load(byte[] bytes, long limit, Consumer<Fence> loaded) throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
-    in.skipRawBytes(HEADER.length);
+    in.skipRawBytes(HEADER_BYTES);
     Tail end = tail;
     try {
       while (end.count < limit && !in.isAtEnd()) {

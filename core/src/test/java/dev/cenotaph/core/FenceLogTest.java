@@ -82,7 +82,7 @@ class FenceLogTest {
 
   @Test
   void refusesALaterFormat() throws IOException {
-    Files.writeString(folder.resolve("fences-0"), "cenotaph fences 2\nanything");
+    Files.writeString(folder.resolve("fences-0"), "cenotaph fences 2\n" + "x".repeat(99));
     assertThatIllegalStateException().isThrownBy(this::open).withMessageContaining("later release");
   }
 
