@@ -1,0 +1,29 @@
+package dev.cenotaph.store.api;
+
+import dev.cenotaph.core.Io;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers an HTTP call later, without holding a thread while it waits at the gate. */
+final class Answers {
+  /** Writes the answer, and may block. */
+  interface Writer<T> {
+    void write(T result) throws IOException;
+  }
+
+  private Answers() {}
+
+  /** Moves to one of the server's threads first, even to fail, since the node's must not block. */
+  static <T> void when(Context context, CompletableFuture<T> result, Writer<T> writer) {
+    context.future(
+        () ->
+            result.whenCompleteAsync(
+                (value, failure) -> {
+                  if (failure == null) {
+                    Io.run(() -> writer.write(value));
+                  }
+                },
+                context.req().getAsyncContext()::start));
+  }
+}

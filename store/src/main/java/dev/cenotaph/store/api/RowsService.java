@@ -1,0 +1,160 @@
+package dev.cenotaph.store.api;
+
+import static java.lang.Integer.toUnsignedLong;
+
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.AckReply;
+import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.CountRequest;
+import dev.cenotaph.protocol.v1.GetRequest;
+import dev.cenotaph.protocol.v1.ListRequest;
+import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.ScanRequest;
+import dev.cenotaph.protocol.v1.SearchRequest;
+import dev.cenotaph.protocol.v1.TakeRequest;
+import dev.cenotaph.protocol.v1.WriteBatch;
+import dev.cenotaph.protocol.v1.WriteReply;
+import dev.cenotaph.store.Store;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The gRPC API. Its methods run on network threads, and none blocks. */
+final class RowsService extends RowsGrpc.RowsImplBase {
+  private static final int MAX_UPLOADS = 128;
+
+  private final Store store;
+  private final Requests requests;
+  private final Executor replies;
+  private final Executor files;
+  private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
+
+  /** {@code replies} must run one task at a time. */
+  RowsService(Store store, Requests requests, Executor replies, Executor files) {
+    this.store = store;
+    this.requests = requests;
+    this.replies = replies;
+    this.files = files;
+  }
+
+  @Override
+  public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> client) {
+    Callers.require(Role.WRITER);
+    return new WriteCall(store, call(client), replies);
+  }
+
+  @Override
+  public StreamObserver<Mutation> upload(StreamObserver<WriteReply> client) {
+    Callers.require(Role.WRITER);
+    return new UploadCall(requests, call(client), files, uploads);
+  }
+
+  @Override
+  public void get(GetRequest request, StreamObserver<Row> client) {
+    Callers.require(Role.WRITER, Role.NODE);
+    GetCall.serve(
+        start(() -> store.read(requests.get(request.getSubject(), request.getKey()))),
+        call(client),
+        files);
+  }
+
+  @Override
+  public void list(ListRequest request, StreamObserver<RowPage> client) {
+    long limit = toUnsignedLong(request.getLimit());
+    page(client, () -> requests.list(request.getSubject(), request.getCursor(), limit));
+  }
+
+  @Override
+  public void scan(ScanRequest request, StreamObserver<RowPage> client) {
+    page(client, () -> requests.scan(request.getCursor(), toUnsignedLong(request.getLimit())));
+  }
+
+  @Override
+  public void search(SearchRequest request, StreamObserver<RowPage> client) {
+    page(client, () -> requests.search(request.getQuery(), toUnsignedLong(request.getLimit())));
+  }
+
+  @Override
+  public void deadLetters(ScanRequest request, StreamObserver<RowPage> client) {
+    long limit = toUnsignedLong(request.getLimit());
+    page(client, () -> requests.deadLetters(request.getCursor(), limit));
+  }
+
+  @Override
+  public void count(CountRequest request, StreamObserver<CountReply> client) {
+    Callers.require(Role.values());
+    answer(
+        client,
+        start(() -> requests.count(request.getSubject())),
+        rows -> CountReply.newBuilder().setRows(rows).build());
+  }
+
+  @Override
+  public void take(TakeRequest request, StreamObserver<RowPage> client) {
+    Callers.require(Role.WRITER);
+    Duration visibility =
+        request.getVisibilityMs() == 0
+            ? Requests.DEFAULT_VISIBILITY
+            : Duration.ofMillis(toUnsignedLong(request.getVisibilityMs()));
+    Duration wait = Duration.ofMillis(toUnsignedLong(request.getWaitMs()));
+    var jobs = start(() -> requests.take(toUnsignedLong(request.getMax()), visibility, wait));
+    call(client).setOnCancelHandler(() -> jobs.cancel(false));
+    answer(client, jobs, Messages::jobs);
+  }
+
+  @Override
+  public void ack(AckRequest request, StreamObserver<AckReply> client) {
+    Callers.require(Role.WRITER);
+    answer(
+        client,
+        start(() -> requests.ack(request.getJobIdsList())),
+        done -> AckReply.getDefaultInstance());
+  }
+
+  private void page(StreamObserver<RowPage> client, Supplier<Store.Query<Page>> query) {
+    Callers.require(Role.WRITER, Role.NODE);
+    answer(client, start(() -> store.read(Messages.page(query.get()))), page -> page);
+  }
+
+  private static <T, R> void answer(
+      StreamObserver<R> client, CompletableFuture<T> result, Function<T, R> message) {
+    result
+        .thenApply(message)
+        .whenComplete(
+            (reply, failure) -> {
+              if (result.isCancelled()) {
+                return;
+              }
+              if (failure == null) {
+                client.onNext(reply);
+                client.onCompleted();
+              } else {
+                client.onError(Failure.status(failure));
+              }
+            });
+  }
+
+  /** Makes a bad argument fail the same way as anything later. */
+  private static <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> work) {
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static <T> ServerCallStreamObserver<T> call(StreamObserver<T> client) {
+    return (ServerCallStreamObserver<T>) client;
+  }
+}

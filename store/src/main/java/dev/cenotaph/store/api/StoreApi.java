@@ -1,0 +1,55 @@
+package dev.cenotaph.store.api;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.store.Store;
+import io.grpc.BindableService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** What a store node offers to apps and operators. Close it after the servers that use it. */
+public final class StoreApi implements AutoCloseable {
+  private static final int FILE_THREADS = 8;
+
+  private final Store store;
+  private final Requests requests;
+  private final ExecutorService replies = threads("replies", 1);
+  private final ExecutorService files = threads("transfers-%d", FILE_THREADS);
+
+  public StoreApi(Store store, Node node) {
+    this.store = store;
+    requests = new Requests(store, node.config().self().shard());
+  }
+
+  public BindableService service() {
+    return new RowsService(store, requests, replies, files);
+  }
+
+  public void routes(Routes routes) {
+    new StoreRoutes(store, requests).addTo(routes);
+  }
+
+  @Override
+  public void close() {
+    replies.shutdown();
+    files.shutdown();
+  }
+
+  /** Each open call queues a task or two at most, which is what bounds the queue. */
+  private static ExecutorService threads(String name, int count) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

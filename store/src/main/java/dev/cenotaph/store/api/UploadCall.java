@@ -1,0 +1,136 @@
+package dev.cenotaph.store.api;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.protocol.v1.WriteReply;
+import dev.cenotaph.store.Upload;
+import dev.cenotaph.store.Write;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One value on its way in. A piece is asked for only when the one before it is staged. All state
+ * belongs to {@link #steps}, which runs one task at a time off the network threads.
+ */
+final class UploadCall implements StreamObserver<Mutation> {
+  private record Started(Mutation name, Upload value) {}
+
+  private final Requests requests;
+  private final ServerCallStreamObserver<WriteReply> client;
+  private final Executor steps;
+  private final Semaphore room;
+  private @Nullable Started started;
+  private boolean ended;
+
+  UploadCall(
+      Requests requests,
+      ServerCallStreamObserver<WriteReply> client,
+      Executor files,
+      Semaphore room) {
+    this.requests = requests;
+    this.client = client;
+    this.room = room;
+    steps = MoreExecutors.newSequentialExecutor(files);
+    client.disableAutoRequest();
+    client.setOnCancelHandler(() -> step(this::end));
+    client.request(1);
+  }
+
+  @Override
+  public void onNext(Mutation piece) {
+    step(() -> append(piece));
+  }
+
+  @Override
+  public void onError(Throwable cancelled) {
+    step(this::end);
+  }
+
+  @Override
+  public void onCompleted() {
+    step(this::submit);
+  }
+
+  private void append(Mutation piece) throws IOException {
+    if (started == null) {
+      if (piece.getGeneration() < 0) {
+        turnAway(Messages.GENERATION_TOO_HIGH);
+        return;
+      }
+      if (piece.getDelete()) {
+        throw new IllegalArgumentException("An upload cannot delete");
+      }
+      Ids.subject(piece.getSubject());
+      Ids.key(piece.getKey());
+      Upload value = requests.store().upload();
+      if (!room.tryAcquire()) {
+        value.close();
+        turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "Too many uploads are open"));
+        return;
+      }
+      started = new Started(piece.toBuilder().clearValue().build(), value);
+    }
+    if (started.value().append(piece.getValue())) {
+      client.request(1);
+    } else {
+      turnAway(Messages.turnedAway(TurnedAway.Cause.TOO_LARGE, requests.tooLarge()));
+    }
+  }
+
+  private void submit() throws IOException {
+    if (started == null) {
+      throw new IllegalArgumentException("An upload needs a first message that names the row");
+    }
+    Mutation name = started.name();
+    Write write =
+        new Write(
+            0, name.getSubject(), name.getGeneration(), name.getKey(), started.value().finish());
+    end();
+    SingleWrite.submit(requests.store(), write).thenAccept(this::answer);
+  }
+
+  private void turnAway(TurnedAway why) {
+    end();
+    answer(Optional.of(Rejection.newBuilder().setTurnedAway(why).build()));
+  }
+
+  private void answer(Optional<Rejection> rejection) {
+    WriteReply.Builder reply = WriteReply.newBuilder();
+    rejection.ifPresentOrElse(reply::addRejections, () -> reply.addAccepted(0).addAccepted(1));
+    client.onNext(reply.build());
+    client.onCompleted();
+  }
+
+  private void end() {
+    ended = true;
+    if (started != null) {
+      Upload value = started.value();
+      started = null;
+      room.release();
+      value.close();
+    }
+  }
+
+  private void step(Io.Action action) {
+    steps.execute(
+        () -> {
+          try {
+            if (!ended) {
+              action.run();
+            }
+          } catch (IOException | RuntimeException e) {
+            client.onError(Failure.status(e));
+            end();
+          }
+        });
+  }
+}

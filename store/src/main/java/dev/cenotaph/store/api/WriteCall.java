@@ -1,0 +1,212 @@
+package dev.cenotaph.store.api;
+
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.protocol.v1.WriteBatch;
+import dev.cenotaph.protocol.v1.WriteReply;
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.Store;
+import dev.cenotaph.store.Write;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of writes.
+ *
+ * <p>Outcomes are only noted by the thread that reports them. The sender thread ships all that have
+ * gathered as one reply, so a group commit costs about one message a stream.
+ *
+ * <p>The gate bounds the writes in flight, and this class the replies that wait for a slow reader:
+ * with more than one message's worth waiting, it takes no further batch.
+ */
+final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
+  static final int MAX_BATCH_WRITES = 65_536;
+
+  /** Rejections and numbers of accepted runs; at most about 1 MiB. */
+  private static final int REPLY_ENTRIES = 4096;
+
+  private final Store store;
+  private final ServerCallStreamObserver<WriteReply> client;
+  private final Executor sender;
+
+  // Guarded by this.
+  private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
+  private long unanswered;
+  private boolean sending;
+  private boolean paused;
+  private boolean finishing;
+  private boolean ended;
+  private volatile @Nullable Throwable closingError;
+
+  WriteCall(Store store, ServerCallStreamObserver<WriteReply> client, Executor sender) {
+    this.store = store;
+    this.client = client;
+    this.sender = sender;
+    client.disableAutoRequest();
+    client.setOnReadyHandler(this::wakeSender);
+    client.setOnCancelHandler(this::end);
+    client.request(1);
+  }
+
+  @Override
+  public void onNext(WriteBatch batch) {
+    if (batch.getWritesCount() > MAX_BATCH_WRITES) {
+      // The stream ends once the earlier batches are answered.
+      finish(Failure.INVALID.status("A batch may have at most " + MAX_BATCH_WRITES + " writes"));
+      return;
+    }
+    synchronized (this) {
+      unanswered += batch.getWritesCount();
+    }
+    List<Write> writes = new ArrayList<>(batch.getWritesCount());
+    long id = batch.getFirstId();
+    for (Mutation mutation : batch.getWritesList()) {
+      Value value = mutation.getDelete() ? null : new Value.InMemory(mutation.getValue());
+      Write write =
+          new Write(
+              id++, mutation.getSubject(), mutation.getGeneration(), mutation.getKey(), value);
+      if (write.generation() < 0) {
+        turnedAway(List.of(write), Messages.GENERATION_TOO_HIGH);
+      } else {
+        writes.add(write);
+      }
+    }
+    if (!writes.isEmpty()) {
+      store.write(writes, this);
+    }
+    if (!pauseIfBehind()) {
+      client.request(1);
+    }
+  }
+
+  @Override
+  public void onError(Throwable cancelled) {
+    end();
+  }
+
+  @Override
+  public void onCompleted() {
+    finish(null);
+  }
+
+  @Override
+  public synchronized void accepted(List<Write> writes) {
+    int start = 0;
+    for (int i = 1; i <= writes.size(); i++) {
+      if (i == writes.size() || writes.get(i).id() != writes.get(i - 1).id() + 1) {
+        addRun(writes.get(start).id(), i - start);
+        start = i;
+      }
+    }
+    answered(writes.size());
+  }
+
+  @Override
+  public synchronized void refused(Write write, Refused refused) {
+    reply().addRejections(Rejection.newBuilder().setId(write.id()).setRefused(refused));
+    answered(1);
+  }
+
+  @Override
+  public synchronized void turnedAway(List<Write> writes, TurnedAway why) {
+    for (Write write : writes) {
+      reply().addRejections(Rejection.newBuilder().setId(write.id()).setTurnedAway(why));
+    }
+    answered(writes.size());
+  }
+
+  private void addRun(long firstId, long count) {
+    WriteReply.Builder reply = reply();
+    int last = reply.getAcceptedCount() - 1;
+    if (last > 0 && reply.getAccepted(last - 1) + reply.getAccepted(last) == firstId) {
+      reply.setAccepted(last, reply.getAccepted(last) + count);
+    } else {
+      reply.addAccepted(firstId).addAccepted(count);
+    }
+  }
+
+  /** The reply to which the next outcome is added. */
+  private WriteReply.Builder reply() {
+    WriteReply.Builder last = unsent.peekLast();
+    if (last == null || last.getAcceptedCount() + last.getRejectionsCount() >= REPLY_ENTRIES) {
+      last = WriteReply.newBuilder();
+      unsent.add(last);
+    }
+    return last;
+  }
+
+  private void answered(int writes) {
+    unanswered -= writes;
+    wakeSender();
+  }
+
+  private synchronized boolean pauseIfBehind() {
+    paused = unsent.size() > 1;
+    return paused;
+  }
+
+  private synchronized void wakeSender() {
+    if (ended) {
+      unsent.clear();
+    } else if (!sending && (!unsent.isEmpty() || finishing)) {
+      sending = true;
+      sender.execute(this::send);
+    }
+  }
+
+  /** gRPC is called with no lock held, so that the log's thread never waits for it. */
+  private void send() {
+    synchronized (this) {
+      sending = false;
+    }
+    WriteReply.Builder reply = client.isReady() ? takeReply() : null;
+    if (reply != null) {
+      client.onNext(reply.build());
+    }
+    boolean resume;
+    boolean close;
+    synchronized (this) {
+      resume = paused && unsent.size() <= 1;
+      paused &= !resume;
+      close = !ended && finishing && unanswered == 0 && unsent.isEmpty();
+      ended |= close;
+      if (reply != null && !unsent.isEmpty()) {
+        wakeSender();
+      }
+    }
+    if (close && closingError != null) {
+      client.onError(closingError);
+    } else if (close) {
+      client.onCompleted();
+    } else if (resume) {
+      client.request(1);
+    }
+  }
+
+  private synchronized WriteReply.@Nullable Builder takeReply() {
+    return ended ? null : unsent.poll();
+  }
+
+  /** Takes no more batches, and closes the call when all that it took are answered. */
+  private synchronized void finish(@Nullable Throwable error) {
+    if (!finishing) {
+      finishing = true;
+      closingError = error;
+      wakeSender();
+    }
+  }
+
+  private synchronized void end() {
+    ended = true;
+    unsent.clear();
+  }
+}

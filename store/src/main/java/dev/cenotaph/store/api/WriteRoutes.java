@@ -1,0 +1,91 @@
+package dev.cenotaph.store.api;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.store.Upload;
+import dev.cenotaph.store.Write;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writing and deleting one row over HTTP. */
+record WriteRoutes(Requests requests) {
+  static final String GENERATION = "Cenotaph-Generation";
+
+  private static final int PIECE_BYTES = 256 << 10;
+
+  /** What a write names, and the answer once it is durable. */
+  record Named(String subject, String key, long generation) {}
+
+  void put(Context context) throws IOException {
+    Named named = named(context);
+    submit(context, named, body(context));
+  }
+
+  void delete(Context context) {
+    submit(context, named(context), null);
+  }
+
+  private void submit(Context context, Named named, @Nullable Value value) {
+    Write write = new Write(0, named.subject(), named.generation(), named.key(), value);
+    Answers.when(
+        context,
+        SingleWrite.submit(requests.store(), write),
+        rejection -> {
+          if (rejection.isPresent()) {
+            Problem problem = Failure.problem(rejection.get());
+            if (problem.status() == 405) {
+              context.header(Header.ALLOW, "GET");
+            }
+            throw problem;
+          }
+          Bodies.write(context, named);
+        });
+  }
+
+  private Value body(Context context) throws IOException {
+    if (context.req().getContentLengthLong() > requests.maxValueBytes()) {
+      throw Failure.TOO_LARGE.problem(requests.tooLarge());
+    }
+    InputStream body = context.req().getInputStream();
+    byte[] piece = body.readNBytes(PIECE_BYTES);
+    if (piece.length < PIECE_BYTES) {
+      return new Value.InMemory(UnsafeByteOperations.unsafeWrap(piece));
+    }
+    try (Upload upload = requests.store().upload()) {
+      for (; piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
+        if (!upload.append(UnsafeByteOperations.unsafeWrap(piece))) {
+          throw Failure.TOO_LARGE.problem(requests.tooLarge());
+        }
+      }
+      return upload.finish();
+    }
+  }
+
+  private static Named named(Context context) {
+    return new Named(
+        Ids.subject(context.pathParam("subject")),
+        Ids.key(context.pathParam("key")),
+        generation(Collections.list(context.req().getHeaders(GENERATION))));
+  }
+
+  private static long generation(List<String> headers) {
+    if (headers.isEmpty()) {
+      return Generations.MISSING;
+    }
+    Long generation = headers.size() == 1 ? Longs.tryParse(headers.get(0)) : null;
+    if (generation == null || generation < 0) {
+      throw new IllegalArgumentException(GENERATION + " must be one whole number, such as 1");
+    }
+    return generation;
+  }
+}
