@@ -14,7 +14,6 @@ import dev.cenotaph.cli.operator.StatusCommand;
 import dev.cenotaph.cli.remote.Failure;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -37,8 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       ExportCommand.class,
       AuditCommand.class,
-      ReopenCommand.class,
-      HelpCommand.class
+      ReopenCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

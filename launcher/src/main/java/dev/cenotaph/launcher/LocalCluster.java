@@ -69,9 +69,13 @@ public final class LocalCluster {
       for (LocalNode node : nodes()) {
         startup.start(node);
       }
-      awaitReady(nodes());
+      awaitAllReady();
       startup.succeed();
     }
+  }
+
+  public void awaitAllReady() throws IOException {
+    awaitReady(nodes());
   }
 
   /** Waits until the node serves. If it dies or never does, throws with its last words. */
