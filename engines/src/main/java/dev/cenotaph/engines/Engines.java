@@ -1,7 +1,10 @@
 package dev.cenotaph.engines;
 
+import dev.cenotaph.engines.appendlog.AppendLogEngine;
+import dev.cenotaph.engines.blob.BlobEngine;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.engines.queue.QueueEngine;
+import dev.cenotaph.engines.search.SearchEngine;
 import dev.cenotaph.protocol.config.StoreKind;
 
 /** The engine behind each kind of store. */
@@ -12,7 +15,9 @@ public final class Engines {
     return switch (kind) {
       case KEY_VALUE -> KeyValueEngine::new;
       case QUEUE -> QueueEngine::new;
-      default -> throw new UnsupportedOperationException("No engine is built yet for " + kind);
+      case APPEND_LOG -> AppendLogEngine::new;
+      case BLOB -> BlobEngine::new;
+      case SEARCH -> SearchEngine::new;
     };
   }
 }

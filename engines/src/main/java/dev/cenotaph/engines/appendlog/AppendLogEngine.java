@@ -1,0 +1,193 @@
+package dev.cenotaph.engines.appendlog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.PageBuilder;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * A segmented append log. Listings are in the order of offsets, and a cursor is an offset in
+ * decimal: the page starts after it. Getting or deleting a key reads through its subject's rows.
+ */
+public final class AppendLogEngine implements RowEngine {
+  private static final int SEGMENT_ROWS = 1 << 21;
+
+  /** Bounds the work of one page of a scan that meets only removed or hidden records. */
+  private static final int SCAN_RECORDS = 100_000;
+
+  private final Segments segments;
+  private final LogSweeper sweeper;
+
+  public AppendLogEngine(Path folder) throws IOException {
+    this(folder, SEGMENT_ROWS);
+  }
+
+  AppendLogEngine(Path folder, int segmentRows) throws IOException {
+    segments = new Segments(folder, segmentRows);
+    sweeper = new LogSweeper(segments);
+  }
+
+  @Override
+  public void apply(List<Change> changes) throws IOException {
+    for (Change change : changes) {
+      if (change instanceof Change.Put put) {
+        if (put.offset() > segments.lastOffset()) {
+          segments.append(put);
+        } else {
+          putBack(put);
+        }
+      } else if (change instanceof Change.Delete delete) {
+        delete(delete);
+      }
+    }
+    segments.publish();
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    return sweeper.sweep(targets, limit);
+  }
+
+  @Override
+  public void flush() throws IOException {
+    segments.flush();
+  }
+
+  @Override
+  public void snapshot(Path folder) throws IOException {
+    segments.snapshot(folder);
+  }
+
+  @Override
+  public Verifier verifier() {
+    return new LogVerifier(segments);
+  }
+
+  @Override
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+    SubjectRecords records = new SubjectRecords(subject);
+    AtomicReference<StoredRow> newest = new AtomicReference<>();
+    for (Segment segment : segments.all().reverse()) {
+      records.visit(
+          segment,
+          Place.FIRST,
+          (record, place) -> {
+            if (record.key().equals(key) && filter.shows(subject, record.generation())) {
+              newest.set(record.row());
+            }
+            return true;
+          });
+      if (newest.get() != null) {
+        break;
+      }
+    }
+    return Optional.ofNullable(newest.get());
+  }
+
+  @Override
+  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
+    long from = offsetAfter(cursor);
+    PageBuilder page = new PageBuilder(limit);
+    if (filter.deadThrough(subject) == Long.MAX_VALUE) {
+      return new Page(page.rows(), "");
+    }
+    SubjectRecords records = new SubjectRecords(subject);
+    SubjectRecords.Visitor collect =
+        (record, place) -> {
+          if (filter.shows(subject, record.generation())) {
+            page.add(record.row());
+          }
+          return !page.isFull();
+        };
+    for (Segment segment : segments.from(from)) {
+      if (!records.visit(segment, segment.placeOf(from), collect)) {
+        return new Page(
+            page.rows(), Long.toString(page.rows().get(page.rows().size() - 1).offset()));
+      }
+    }
+    return new Page(page.rows(), "");
+  }
+
+  @Override
+  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    long from = offsetAfter(cursor);
+    PageBuilder page = new PageBuilder(limit);
+    int budget = SCAN_RECORDS;
+    for (Segment segment : segments.from(from)) {
+      long end = segment.end();
+      long place = segment.placeOf(from);
+      Records records = segment.records(Records.DENSE_BYTES);
+      for (; place < end; place = Place.after(place, records.length())) {
+        records.moveTo(Place.position(place));
+        if (!segment.isRemoved(place) && filter.shows(records.subject(), records.generation())) {
+          page.add(records.row());
+        }
+        if (page.isFull() || --budget == 0) {
+          return new Page(page.rows(), Long.toString(records.offset()));
+        }
+      }
+    }
+    return new Page(page.rows(), "");
+  }
+
+  @Override
+  public void close() throws IOException {
+    segments.close();
+  }
+
+  /**
+   * Replays a record that the log already holds. A redone sweep may have removed it, so it is put
+   * back where it was; whatever rightly removed it is replayed after it.
+   */
+  private void putBack(Change.Put put) throws IOException {
+    Segment segment = segments.from(put.offset()).get(0);
+    long place = segment.placeOf(put.offset());
+    Records record = segment.records(Records.SPARSE_BYTES);
+    checkState(
+        place < segment.end()
+            && record.moveTo(Place.position(place)).offset() == put.offset()
+            && record.subject().equals(put.subject()),
+        "The write log and the append log disagree at offset %s",
+        put.offset());
+    if (segment.isRemoved(place)) {
+      segment.setRemoved(place, false);
+      sweeper.forget();
+    }
+  }
+
+  private void delete(Change.Delete delete) throws IOException {
+    segments.publish();
+    SubjectRecords records = new SubjectRecords(delete.subject());
+    for (Segment segment : segments.all()) {
+      records.visit(
+          segment,
+          Place.FIRST,
+          (record, place) -> {
+            if (record.offset() < delete.offset() && record.key().equals(delete.key())) {
+              segment.setRemoved(place, true);
+            }
+            return true;
+          });
+    }
+  }
+
+  private static long offsetAfter(String cursor) {
+    Long offset = Longs.tryParse(cursor.isEmpty() ? "0" : cursor);
+    if (offset == null || offset < 0 || offset == Long.MAX_VALUE) {
+      throw new IllegalArgumentException("A cursor of an append log must be an offset");
+    }
+    return offset + 1;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.cenotaph.engines.appendlog;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The index of a sealed segment, in a file that never changes.
+ *
+ * <p>The file's head, about three bytes for each subject, is mapped: a filter, the marks, and where
+ * each bucket starts. A bucket is a CRC-32C and then, for each of its runs, the hash, the size and
+ * the places, all as longs. A long run's places come after the buckets, in blocks that each start
+ * with a CRC-32C, and its entry says where. So a small subject costs one read.
+ */
+final class DiskIndex implements Index, Closeable {
+  private static final int RUNS_PER_BUCKET = 32;
+  private static final int SHORT_RUN = 8;
+  private static final int BLOCK_PLACES = 1023;
+  private static final int BLOCK_BYTES = (1 + BLOCK_PLACES) * Long.BYTES;
+
+  private final SharedFile file;
+  private final SubjectFilter filter;
+  private final LongBuffer marks;
+  private final LongBuffer bucketStarts;
+
+  /** The sizes of the head's three parts, in longs. They follow the header and a checksum. */
+  private record Head(int filter, int marks, int bucketStarts) {
+    static final int SIZES_AT = FileHeader.BYTES + Integer.BYTES;
+
+    /** Leaves the filter's blocks aligned with cache lines. */
+    static final int PARTS_AT = 32;
+
+    int bytes() {
+      return PARTS_AT + Long.BYTES * (filter + marks + bucketStarts);
+    }
+
+    LongBuffer filterIn(ByteBuffer file) {
+      return part(file, 0, filter);
+    }
+
+    LongBuffer marksIn(ByteBuffer file) {
+      return part(file, filter, marks);
+    }
+
+    LongBuffer bucketStartsIn(ByteBuffer file) {
+      return part(file, filter + marks, bucketStarts);
+    }
+
+    private static LongBuffer part(ByteBuffer file, int start, int length) {
+      return file.slice(PARTS_AT + start * Long.BYTES, length * Long.BYTES).asLongBuffer();
+    }
+  }
+
+  DiskIndex(Path path) throws IOException {
+    file = SharedFile.open(path, READ);
+    try {
+      ByteBuffer start = file.read(0, Head.PARTS_AT);
+      FileHeader.INDEX.check(start, path);
+      int checksum = start.getInt();
+      Head head = new Head(start.getInt(), start.getInt(), start.getInt());
+      if (head.bytes() < Head.PARTS_AT || head.bytes() > file.channel().size()) {
+        throw FileHeader.damaged(path);
+      }
+      ByteBuffer mapped = file.channel().map(FileChannel.MapMode.READ_ONLY, 0, head.bytes());
+      if (checksum != SharedFile.checksum(mapped, Head.SIZES_AT, head.bytes())) {
+        throw FileHeader.damaged(path);
+      }
+      filter = new SubjectFilter(head.filterIn(mapped));
+      marks = head.marksIn(mapped);
+      bucketStarts = head.bucketStartsIn(mapped);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Writes and syncs the index of a segment that takes no more records. */
+  static void write(MemoryIndex source, Path path) throws IOException {
+    int runs = source.runCount();
+    int buckets = 1 + runs / RUNS_PER_BUCKET;
+    long[] marks = source.marks();
+    Head head = new Head(SubjectFilter.wordsFor(runs), marks.length, buckets + 1);
+
+    int[] bucketBytes = new int[buckets];
+    int bytes = head.bytes() + buckets * Long.BYTES;
+    int blocksAt = bytes;
+    for (int run = 0; run < runs; run++) {
+      int size = source.run(run).size();
+      bucketBytes[SubjectFilter.spread(source.hash(run), buckets)] += entryBytes(size);
+      blocksAt += entryBytes(size);
+      bytes += entryBytes(size) + blocksBytes(size);
+    }
+
+    ByteBuffer out = ByteBuffer.allocate(bytes);
+    FileHeader.INDEX.write(out).putInt(0);
+    out.putInt(head.filter()).putInt(head.marks()).putInt(head.bucketStarts());
+    head.marksIn(out).put(marks);
+    LongBuffer starts = head.bucketStartsIn(out).put(0, head.bytes());
+    int[] filledTo = new int[buckets];
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      filledTo[bucket] = (int) starts.get(bucket) + Long.BYTES;
+      starts.put(bucket + 1, (long) filledTo[bucket] + bucketBytes[bucket]);
+    }
+    SubjectFilter filter = new SubjectFilter(head.filterIn(out));
+    for (int number = 0; number < runs; number++) {
+      long hash = source.hash(number);
+      Run run = source.run(number);
+      int bucket = SubjectFilter.spread(hash, buckets);
+      filter.add(hash);
+      writeRun(hash, run, out.position(filledTo[bucket]), blocksAt);
+      filledTo[bucket] += entryBytes(run.size());
+      blocksAt += blocksBytes(run.size());
+    }
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      addChecksum(out, (int) starts.get(bucket), filledTo[bucket]);
+    }
+    out.putInt(FileHeader.BYTES, SharedFile.checksum(out, Head.SIZES_AT, head.bytes()));
+    try (SharedFile file = SharedFile.open(path, CREATE_NEW, WRITE)) {
+      file.write(0, out.clear());
+      file.channel().force(false);
+    }
+  }
+
+  /** Answers from memory. */
+  boolean mayHold(long hash) {
+    return filter.mayHold(hash);
+  }
+
+  @Override
+  public List<Run> runs(long hash) throws IOException {
+    if (!mayHold(hash)) {
+      return List.of();
+    }
+    int bucket = SubjectFilter.spread(hash, bucketStarts.limit() - 1);
+    long start = bucketStarts.get(bucket);
+    LongBuffer entries = readChecked(start, (int) (bucketStarts.get(bucket + 1) - start));
+    List<Run> found = new ArrayList<>(1);
+    for (int at = 0; at < entries.limit(); ) {
+      int size = (int) entries.get(at + 1);
+      if (entries.get(at) == hash) {
+        found.add(
+            size <= SHORT_RUN
+                ? new ShortRun(entries.slice(at + 2, size))
+                : new LongRun(entries.get(at + 2), size));
+      }
+      at += entryBytes(size) / Long.BYTES;
+    }
+    return found;
+  }
+
+  @Override
+  public long placeNear(long offset) {
+    return Index.search(marks::get, marks.limit() / 2, offset);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private static int entryBytes(int runSize) {
+    return Long.BYTES * (2 + (runSize <= SHORT_RUN ? runSize : 1));
+  }
+
+  private static int blocksBytes(int runSize) {
+    int blocks = (runSize + BLOCK_PLACES - 1) / BLOCK_PLACES;
+    return runSize <= SHORT_RUN ? 0 : Long.BYTES * (runSize + blocks);
+  }
+
+  private static void writeRun(long hash, Run run, ByteBuffer out, int blocksAt)
+      throws IOException {
+    out.putLong(hash).putLong(run.size());
+    if (run.size() <= SHORT_RUN) {
+      writePlaces(run, 0, out);
+      return;
+    }
+    out.putLong(blocksAt).position(blocksAt);
+    for (int first = 0; first < run.size(); first += BLOCK_PLACES) {
+      int start = out.position();
+      writePlaces(run, first, out.putLong(0));
+      addChecksum(out, start, out.position());
+    }
+  }
+
+  private static void writePlaces(Run run, int first, ByteBuffer out) throws IOException {
+    for (int i = first; i < Math.min(run.size(), first + BLOCK_PLACES); i++) {
+      out.putLong(run.place(i));
+    }
+  }
+
+  private static void addChecksum(ByteBuffer out, int start, int end) {
+    out.putLong(start, SharedFile.checksum(out, start + Long.BYTES, end));
+  }
+
+  /** A damaged index must not hide a record from both the sweeper and the verifier. */
+  private LongBuffer readChecked(long start, int length) throws IOException {
+    ByteBuffer bytes = file.read(start, length);
+    if (bytes.getLong() != SharedFile.checksum(bytes, Long.BYTES, length)) {
+      throw FileHeader.damaged(file.path());
+    }
+    return bytes.asLongBuffer();
+  }
+
+  private record ShortRun(LongBuffer places) implements Run {
+    @Override
+    public int size() {
+      return places.limit();
+    }
+
+    @Override
+    public long place(int i) {
+      return places.get(i);
+    }
+  }
+
+  private final class LongRun implements Run {
+    private final long start;
+    private final int size;
+    private LongBuffer block = LongBuffer.allocate(0);
+    private int blockNumber = -1;
+
+    LongRun(long start, int size) {
+      this.start = start;
+      this.size = size;
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+
+    @Override
+    public long place(int i) throws IOException {
+      int wanted = i / BLOCK_PLACES;
+      if (wanted != blockNumber) {
+        int places = Math.min(BLOCK_PLACES, size - wanted * BLOCK_PLACES);
+        block = readChecked(start + (long) wanted * BLOCK_BYTES, (1 + places) * Long.BYTES);
+        blockNumber = wanted;
+      }
+      return block.get(i % BLOCK_PLACES);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.cenotaph.engines.appendlog;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/** The first bytes of each of the append log's files: its kind and the version of its format. */
+enum FileHeader {
+  RECORDS(0x43415752),
+  INDEX(0x43415749),
+  MANIFEST(0x4341574d);
+
+  static final int BYTES = 2 * Integer.BYTES;
+  private static final int VERSION = 1;
+
+  private final int magic;
+
+  FileHeader(int magic) {
+    this.magic = magic;
+  }
+
+  ByteBuffer write(ByteBuffer out) {
+    return out.putInt(magic).putInt(VERSION);
+  }
+
+  void check(ByteBuffer in, Path file) throws IOException {
+    if (in.remaining() < BYTES || in.getInt() != magic) {
+      throw damaged(file);
+    }
+    int version = in.getInt();
+    if (version != VERSION) {
+      throw new IOException(
+          "%s has format %d; this release reads %d".formatted(file, version, VERSION));
+    }
+  }
+
+  static IOException damaged(Path file) {
+    return new IOException(file + " is damaged; empty the data folder or restore a backup");
+  }
+}

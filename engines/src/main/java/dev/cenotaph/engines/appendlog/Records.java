@@ -1,0 +1,118 @@
+package dev.cenotaph.engines.appendlog;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * The format of a segment's records, and one thread's reader of them. A record is a CRC-32C of the
+ * rest, its length, the offset, the generation, the lengths of subject and key, and then the
+ * subject, key and value.
+ */
+final class Records {
+  private static final int LENGTH_AT = 4;
+  private static final int OFFSET_AT = 8;
+  private static final int GENERATION_AT = 16;
+  private static final int SUBJECT_LENGTH_AT = 24;
+  private static final int KEY_LENGTH_AT = 25;
+  private static final int HEADER_BYTES = 26;
+
+  static final int MAX_BYTES = HEADER_BYTES + 2 * Ids.MAX_LENGTH + Limits.VALUE_BYTES;
+
+  /** How much to read at once for records that lie far apart, and for neighbours. */
+  static final int SPARSE_BYTES = 512;
+
+  static final int DENSE_BYTES = 32 << 10;
+
+  private final SharedFile file;
+  private final int end;
+  private final int windowBytes;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private int windowPosition;
+
+  /** Where the current record is in the window. */
+  private int at;
+
+  Records(SharedFile file, int end, int windowBytes) {
+    this.file = file;
+    this.end = end;
+    this.windowBytes = windowBytes;
+  }
+
+  static void encode(Change.Put put, byte[] subject, ByteBuffer out) throws IOException {
+    int start = out.position();
+    byte[] key = put.key().getBytes(ISO_8859_1);
+    ByteString value = put.value().load();
+    out.putInt(0).putInt(HEADER_BYTES + subject.length + key.length + value.size());
+    out.putLong(put.offset()).putLong(put.generation());
+    out.put((byte) subject.length).put((byte) key.length).put(subject).put(key);
+    value.copyTo(out);
+    out.putInt(start, SharedFile.checksum(out, start + LENGTH_AT, out.position()));
+  }
+
+  /** Makes the record at this position the current one, and checks it. */
+  Records moveTo(int position) throws IOException {
+    load(position, HEADER_BYTES);
+    load(position, length());
+    if (window.getInt(at) != SharedFile.checksum(window, at + LENGTH_AT, at + length())) {
+      throw FileHeader.damaged(file.path());
+    }
+    return this;
+  }
+
+  int length() {
+    return window.getInt(at + LENGTH_AT);
+  }
+
+  long offset() {
+    return window.getLong(at + OFFSET_AT);
+  }
+
+  long generation() {
+    return window.getLong(at + GENERATION_AT);
+  }
+
+  String subject() {
+    return new String(window.array(), at + HEADER_BYTES, subjectLength(), ISO_8859_1);
+  }
+
+  String key() {
+    return new String(window.array(), at + HEADER_BYTES + subjectLength(), keyLength(), ISO_8859_1);
+  }
+
+  StoredRow row() {
+    int before = HEADER_BYTES + subjectLength() + keyLength();
+    ByteString value = ByteString.copyFrom(window.array(), at + before, length() - before);
+    return new StoredRow(offset(), subject(), generation(), key(), new Value.InMemory(value), 0);
+  }
+
+  private int subjectLength() {
+    return Byte.toUnsignedInt(window.get(at + SUBJECT_LENGTH_AT));
+  }
+
+  private int keyLength() {
+    return Byte.toUnsignedInt(window.get(at + KEY_LENGTH_AT));
+  }
+
+  private void load(int position, int length) throws IOException {
+    if (position < 0 || length < HEADER_BYTES || length > Math.min(MAX_BYTES, end - position)) {
+      throw FileHeader.damaged(file.path());
+    }
+    if (position < windowPosition || position + length > windowPosition + window.limit()) {
+      int wanted = Math.min(Math.max(length, windowBytes), end - position);
+      if (window.capacity() < wanted) {
+        window = ByteBuffer.allocate(wanted);
+      }
+      file.read(position, window.clear().limit(wanted));
+      windowPosition = position;
+    }
+    at = position - windowPosition;
+  }
+}

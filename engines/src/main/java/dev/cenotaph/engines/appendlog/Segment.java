@@ -1,0 +1,228 @@
+package dev.cenotaph.engines.appendlog;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.Change;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A stretch of the log: its records, their index, and one bit for each record that has been
+ * removed. That bit is the removal itself. Every reader obeys it, and nothing else hides a record.
+ *
+ * <p>One thread appends and removes; any may read.
+ */
+final class Segment implements Closeable {
+  private final Path folder;
+  private final long firstOffset;
+  private final SharedFile file;
+  private final AtomicLongArray removed;
+  private volatile Index index = new MemoryIndex();
+
+  /** The place after the last record that has reached the file. */
+  private volatile long end = Place.FIRST;
+
+  /** The place after the last record that has been encoded. */
+  private long next = Place.FIRST;
+
+  private long lastOffset;
+
+  /** What the manifest keeps of a segment. */
+  record State(long firstOffset, long end, BitSet removed) {}
+
+  private Segment(Path folder, long firstOffset, SharedFile file, int maxRows) {
+    this.folder = folder;
+    this.firstOffset = firstOffset;
+    this.file = file;
+    lastOffset = firstOffset - 1;
+    removed = new AtomicLongArray(maxRows / Long.SIZE + 1);
+  }
+
+  static Segment create(Path folder, long firstOffset, int maxRows) throws IOException {
+    var file = SharedFile.open(folder.resolve(recordsName(firstOffset)), CREATE_NEW, READ, WRITE);
+    file.write(0, FileHeader.RECORDS.write(ByteBuffer.allocate(FileHeader.BYTES)).flip());
+    return new Segment(folder, firstOffset, file, maxRows);
+  }
+
+  static Segment openSealed(Path folder, State state) throws IOException {
+    var file = SharedFile.open(folder.resolve(recordsName(state.firstOffset())), READ);
+    try {
+      Segment segment = restore(folder, state, file, Place.ordinal(state.end()));
+      segment.index = new DiskIndex(folder.resolve(indexName(state.firstOffset())));
+      return segment;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Cuts off whatever followed the last flush, and indexes the rest again. */
+  static Segment openLast(Path folder, State state, int maxRows) throws IOException {
+    var file = SharedFile.open(folder.resolve(recordsName(state.firstOffset())), READ, WRITE);
+    try {
+      Segment segment = restore(folder, state, file, Math.max(maxRows, Place.ordinal(state.end())));
+      file.channel().truncate(Place.position(state.end()));
+      Records records = segment.records(Records.DENSE_BYTES);
+      while (segment.next < state.end()) {
+        records.moveTo(Place.position(segment.next));
+        byte[] subject = records.subject().getBytes(ISO_8859_1);
+        segment.indexNext(subject, records.generation(), records.offset(), records.length());
+      }
+      return segment;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private static Segment restore(Path folder, State state, SharedFile file, int maxRows)
+      throws IOException {
+    FileHeader.RECORDS.check(file.read(0, FileHeader.BYTES), file.path());
+    if (file.channel().size() < Place.position(state.end())) {
+      throw FileHeader.damaged(file.path());
+    }
+    Segment segment = new Segment(folder, state.firstOffset(), file, maxRows);
+    long[] words = state.removed().toLongArray();
+    for (int i = 0; i < words.length; i++) {
+      segment.removed.setPlain(i, words[i]);
+    }
+    segment.end = state.end();
+    return segment;
+  }
+
+  static String recordsName(long firstOffset) {
+    return firstOffset + ".records";
+  }
+
+  static String indexName(long firstOffset) {
+    return firstOffset + ".index";
+  }
+
+  long firstOffset() {
+    return firstOffset;
+  }
+
+  /** Known only for the last segment. */
+  long lastOffset() {
+    return lastOffset;
+  }
+
+  long end() {
+    return end;
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** Encodes a record into a buffer that must next go to this segment's {@link #write}. */
+  void append(Change.Put put, ByteBuffer buffer) throws IOException {
+    byte[] subject = put.subject().getBytes(ISO_8859_1);
+    int start = buffer.position();
+    Records.encode(put, subject, buffer);
+    indexNext(subject, put.generation(), put.offset(), buffer.position() - start);
+  }
+
+  /** Writes the buffer's records, shows them to readers and clears it. */
+  void write(ByteBuffer buffer) throws IOException {
+    file.write(Place.position(end), buffer.flip());
+    buffer.clear();
+    end = next;
+  }
+
+  /** Syncs the records and moves the index to disk. No append may follow. */
+  void seal() throws IOException {
+    Path indexFile = folder.resolve(indexName(firstOffset));
+    DiskIndex.write((MemoryIndex) index, indexFile);
+    index = new DiskIndex(indexFile);
+    sync();
+  }
+
+  void sync() throws IOException {
+    file.channel().force(false);
+  }
+
+  boolean mayHold(long subjectHash) {
+    return !(index instanceof DiskIndex sealed) || sealed.mayHold(subjectHash);
+  }
+
+  /** May name places beyond the {@link #end}, whose records are still in a buffer. */
+  List<Run> runs(long subjectHash) throws IOException {
+    return index.runs(subjectHash);
+  }
+
+  /** The place of the first record whose offset is at least this, or else the end. */
+  long placeOf(long offset) throws IOException {
+    if (offset <= firstOffset) {
+      return Place.FIRST;
+    }
+    long limit = end;
+    long place = Math.min(index.placeNear(offset), limit);
+    Records records = records(4 * Records.SPARSE_BYTES);
+    while (place < limit && records.moveTo(Place.position(place)).offset() < offset) {
+      place = Place.after(place, records.length());
+    }
+    return place;
+  }
+
+  /** A reader of every record that was before the end when this was called. */
+  Records records(int windowBytes) {
+    return new Records(file, Place.position(end), windowBytes);
+  }
+
+  boolean isRemoved(long place) {
+    int ordinal = Place.ordinal(place);
+    return (removed.get(ordinal / Long.SIZE) & 1L << ordinal) != 0;
+  }
+
+  void setRemoved(long place, boolean gone) {
+    int ordinal = Place.ordinal(place);
+    long word = removed.getPlain(ordinal / Long.SIZE);
+    removed.setRelease(ordinal / Long.SIZE, gone ? word | 1L << ordinal : word & ~(1L << ordinal));
+  }
+
+  State state() {
+    long upTo = end;
+    long[] words = new long[removed.length()];
+    for (int i = 0; i < words.length; i++) {
+      words[i] = removed.get(i);
+    }
+    return new State(firstOffset, upTo, BitSet.valueOf(words).get(0, Place.ordinal(upTo)));
+  }
+
+  void linkInto(Path other) throws IOException {
+    for (String name : List.of(recordsName(firstOffset), indexName(firstOffset))) {
+      Files.createLink(other.resolve(name), folder.resolve(name));
+    }
+  }
+
+  /** The copy may run past the end that its manifest gives; opening it cuts that off. */
+  void copyInto(Path other) throws IOException {
+    DurableFiles.sync(Files.copy(file.path(), other.resolve(recordsName(firstOffset))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      if (index instanceof DiskIndex sealed) {
+        sealed.close();
+      }
+    }
+  }
+
+  private void indexNext(byte[] subject, long generation, long offset, int recordBytes) {
+    ((MemoryIndex) index).add(subject, generation, offset, next);
+    next = Place.after(next, recordBytes);
+    lastOffset = offset;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.cenotaph.engines.appendlog;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.Change;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * The log's folder: appends to the last segment, seals full ones in the background, and saves the
+ * manifest. It opens exactly as the last manifest left it.
+ */
+final class Segments implements Closeable {
+  private static final int MAX_BYTES = 256 << 20;
+
+  private final Path folder;
+  private final int maxRows;
+  private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
+  private final ByteBuffer unwritten = ByteBuffer.allocateDirect(2 * Records.MAX_BYTES);
+  private volatile View view =
+      new View(ImmutableList.of(), CompletableFuture.completedFuture(null));
+
+  /** The segments, and when all but the last of them will have been sealed. */
+  private record View(ImmutableList<Segment> segments, CompletableFuture<?> sealed) {
+    View plus(Segment last, CompletableFuture<?> othersSealed) {
+      return new View(
+          ImmutableList.<Segment>builder().addAll(segments).add(last).build(), othersSealed);
+    }
+
+    Segment last() {
+      return segments.get(segments.size() - 1);
+    }
+
+    void awaitSealed() throws IOException {
+      try {
+        sealed.join();
+      } catch (CompletionException e) {
+        throw new IOException("Cannot seal a segment of the append log", e.getCause());
+      }
+    }
+  }
+
+  Segments(Path folder, int maxRows) throws IOException {
+    this.folder = folder;
+    this.maxRows = maxRows;
+    DurableFiles.createFolder(folder);
+    if (MoreFiles.listFiles(folder).stream().allMatch(Segments::isDraft)) {
+      Manifest.write(folder, List.of());
+    }
+    try {
+      open(Manifest.read(folder));
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Oldest first. */
+  ImmutableList<Segment> all() {
+    return view.segments();
+  }
+
+  /** The segments that can hold this offset or a higher one. */
+  ImmutableList<Segment> from(long offset) {
+    ImmutableList<Segment> all = all();
+    int found = Collections.binarySearch(Lists.transform(all, Segment::firstOffset), offset);
+    return all.subList(found >= 0 ? found : Math.max(0, -found - 2), all.size());
+  }
+
+  long lastOffset() {
+    return all().isEmpty() ? 0 : last().lastOffset();
+  }
+
+  /** Adds a record, which readers see after the next {@link #publish}. */
+  void append(Change.Put put) throws IOException {
+    if (unwritten.remaining() < Records.MAX_BYTES) {
+      publish();
+    }
+    if (all().isEmpty() || isFull(last())) {
+      roll(put.offset());
+    }
+    last().append(put, unwritten);
+  }
+
+  void publish() throws IOException {
+    if (unwritten.position() > 0) {
+      last().write(unwritten);
+    }
+  }
+
+  synchronized void flush() throws IOException {
+    save(view);
+  }
+
+  /** Flushes first, or a crash could reopen a linked segment as the last one and cut it short. */
+  synchronized void snapshot(Path copy) throws IOException {
+    View saved = view;
+    List<Segment.State> states = save(saved);
+    DurableFiles.createFolder(copy);
+    for (Segment segment : saved.segments()) {
+      if (segment.equals(saved.last())) {
+        segment.copyInto(copy);
+      } else {
+        segment.linkInto(copy);
+      }
+    }
+    Manifest.write(copy, states);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    sealer.close();
+    try (Closer closer = Closer.create()) {
+      all().forEach(closer::register);
+    }
+  }
+
+  private static boolean isDraft(Path file) {
+    return MoreFiles.getFileExtension(file).equals("new");
+  }
+
+  private List<Segment.State> save(View saved) throws IOException {
+    saved.awaitSealed();
+    List<Segment.State> states = saved.segments().stream().map(Segment::state).toList();
+    if (!states.isEmpty()) {
+      saved.last().sync();
+    }
+    Manifest.write(folder, states);
+    return states;
+  }
+
+  private void open(List<Segment.State> states) throws IOException {
+    Set<Path> needed = new HashSet<>(Set.of(folder.resolve(Manifest.NAME)));
+    for (int i = 0; i < states.size(); i++) {
+      Segment.State state = states.get(i);
+      needed.add(folder.resolve(Segment.recordsName(state.firstOffset())));
+      if (i < states.size() - 1) {
+        needed.add(folder.resolve(Segment.indexName(state.firstOffset())));
+        view = view.plus(Segment.openSealed(folder, state), view.sealed());
+      } else {
+        view = view.plus(Segment.openLast(folder, state, maxRows), view.sealed());
+      }
+    }
+    // A killed process may have left a manifest whose name only the page cache holds.
+    DurableFiles.sync(folder);
+    for (Path file : MoreFiles.listFiles(folder)) {
+      if (!needed.contains(file)) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private Segment last() {
+    return view.last();
+  }
+
+  private boolean isFull(Segment segment) {
+    return Place.ordinal(segment.next()) >= maxRows || Place.position(segment.next()) >= MAX_BYTES;
+  }
+
+  /** Waiting for the previous seal keeps at most two segments' indexes in memory. */
+  private void roll(long firstOffset) throws IOException {
+    publish();
+    view.awaitSealed();
+    Segment fresh = Segment.create(folder, firstOffset, maxRows);
+    CompletableFuture<?> sealed = view.sealed();
+    if (!all().isEmpty()) {
+      Segment full = last();
+      sealed = CompletableFuture.runAsync(() -> Io.run(full::seal), sealer);
+    }
+    view = view.plus(fresh, sealed);
+  }
+}

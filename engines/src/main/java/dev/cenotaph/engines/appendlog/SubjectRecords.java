@@ -1,0 +1,56 @@
+package dev.cenotaph.engines.appendlog;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+
+/** Reads one subject's records. The index says where to look, and each record says whose it is. */
+final class SubjectRecords {
+  /** Below this mean distance between records, reading what lies between beats a call for each. */
+  private static final int DENSE_GAP_BYTES = 4096;
+
+  private final String subject;
+  private final long hash;
+
+  /** Receives a record that has not been removed, and says whether to go on. */
+  interface Visitor {
+    boolean visit(Records record, long place) throws IOException;
+  }
+
+  SubjectRecords(String subject) {
+    this.subject = subject;
+    hash = hashOf(subject);
+  }
+
+  static long hashOf(String subject) {
+    return Index.hash(subject.getBytes(ISO_8859_1));
+  }
+
+  boolean mayBeIn(Segment segment) {
+    return segment.mayHold(hash);
+  }
+
+  /** Visits the records at or after a place, oldest first. Returns false if told to stop. */
+  boolean visit(Segment segment, long from, Visitor visitor) throws IOException {
+    long end = segment.end();
+    for (Run run : segment.runs(hash)) {
+      boolean dense = run.size() > 1 && meanGapBytes(run) < DENSE_GAP_BYTES;
+      Records records = segment.records(dense ? Records.DENSE_BYTES : Records.SPARSE_BYTES);
+      for (int i = run.countBelow(from); i < run.size(); i++) {
+        long place = run.place(i);
+        if (place < end
+            && !segment.isRemoved(place)
+            && records.moveTo(Place.position(place)).subject().equals(subject)
+            && !visitor.visit(records, place)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static int meanGapBytes(Run run) throws IOException {
+    int sample = Math.min(run.size() - 1, 100);
+    return (Place.position(run.place(sample)) - Place.position(run.place(0))) / sample;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.cenotaph.engines.search;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.participant.ReadFilter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.CollectorManager;
+import org.apache.lucene.search.FilterCollector;
+import org.apache.lucene.search.FilterLeafCollector;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.TopDocs;
+import org.apache.lucene.search.TopScoreDocCollector;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+
+/** Parses and runs users' queries. Their syntax cannot name a field, so they reach only text. */
+final class Queries {
+  /** Also keeps a query's clauses and nesting far below what Lucene and the stack allow. */
+  private static final int MAX_LENGTH = 256;
+
+  private static final int SYNTAX =
+      ~(SimpleQueryParser.FUZZY_OPERATOR | SimpleQueryParser.NEAR_OPERATOR);
+
+  private Queries() {}
+
+  static Query parse(String text, Analyzer analyzer) {
+    checkArgument(
+        text.length() <= MAX_LENGTH,
+        "A query may have %s characters, not %s",
+        MAX_LENGTH,
+        text.length());
+    SimpleQueryParser parser = new SimpleQueryParser(analyzer, Map.of(Documents.TEXT, 1f), SYNTAX);
+    parser.setDefaultOperator(Occur.MUST);
+    Query query = parser.parse(text);
+    checkArgument(!(query instanceof MatchNoDocsQuery), "A query needs at least one word");
+    return query;
+  }
+
+  static List<Documents.Source> best(IndexReader reader, Query query, int limit, ReadFilter filter)
+      throws IOException {
+    IndexSearcher searcher = new IndexSearcher(reader);
+    // Lucene's cache is static, and would keep the words of queries.
+    searcher.setQueryCache(null);
+    ScoreDoc[] hits = searcher.search(query, new Shown(limit, filter)).scoreDocs;
+    List<Documents.Source> sources = new ArrayList<>();
+    for (ScoreDoc hit : hits) {
+      LeafReaderContext leaf = reader.leaves().get(ReaderUtil.subIndex(hit.doc, reader.leaves()));
+      sources.add(new Documents.Sources(leaf.reader()).of(hit.doc - leaf.docBase));
+    }
+    return sources;
+  }
+
+  /** Drops hidden rows before ranking, so that they take no place among the best. */
+  private static final class Shown implements CollectorManager<Collector, TopDocs> {
+    private final TopScoreDocCollector best;
+    private final ReadFilter filter;
+
+    Shown(int limit, ReadFilter filter) {
+      best = new TopScoreDocCollectorManager(limit, limit).newCollector();
+      this.filter = filter;
+    }
+
+    /** Called once, because the searcher has no threads. */
+    @Override
+    public Collector newCollector() {
+      return new FilterCollector(best) {
+        @Override
+        public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
+          Documents.Sources sources = new Documents.Sources(leaf.reader());
+          return new FilterLeafCollector(super.getLeafCollector(leaf)) {
+            @Override
+            public void collect(int doc) throws IOException {
+              Documents.Source source = sources.of(doc);
+              if (filter.shows(source.subject(), source.generation())) {
+                super.collect(doc);
+              }
+            }
+          };
+        }
+      };
+    }
+
+    @Override
+    public TopDocs reduce(Collection<Collector> collectors) {
+      return best.topDocs();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.cenotaph.engines.search;
+
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.TextSearch;
+import dev.cenotaph.engines.kv.KeyValueEngine;
+import dev.cenotaph.engines.kv.PageBuilder;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A search cache: rows in a key-value engine, and their words in Lucene. Gets and listings never
+ * touch Lucene.
+ *
+ * <p>A crash can leave either half ahead of the other. So neither decides anything for the other:
+ * both get every change and every sweep, and the verifier counts in both.
+ */
+public final class SearchEngine implements TextSearch {
+  private static final String ROWS = "rows";
+  private static final String TEXT = "text";
+
+  private final KeyValueEngine rows;
+  private final TextIndex index;
+
+  public SearchEngine(Path folder) throws IOException {
+    rows = new KeyValueEngine(folder.resolve(ROWS));
+    try {
+      index = new TextIndex(folder.resolve(TEXT));
+    } catch (IOException e) {
+      rows.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void apply(List<Change> changes) throws IOException {
+    rows.apply(changes);
+    index.apply(changes);
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    index.sweep(targets);
+    return rows.sweep(targets, limit);
+  }
+
+  @Override
+  public void flush() throws IOException {
+    rows.flush();
+    index.commit();
+  }
+
+  @Override
+  public void snapshot(Path folder) throws IOException {
+    rows.snapshot(folder.resolve(ROWS));
+    index.snapshot(folder.resolve(TEXT));
+  }
+
+  @Override
+  public Verifier verifier() {
+    return targets -> {
+      long[] counts = rows.verifier().count(targets);
+      long[] documents = index.count(targets);
+      Arrays.setAll(counts, i -> Math.max(counts[i], documents[i]));
+      return counts;
+    };
+  }
+
+  @Override
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+    return rows.get(subject, key, filter);
+  }
+
+  @Override
+  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
+    return rows.list(subject, cursor, limit, filter);
+  }
+
+  @Override
+  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    return rows.scan(cursor, limit, filter);
+  }
+
+  /** Leaves out a row that is overwritten while the query runs, since it may no longer match. */
+  @Override
+  public List<StoredRow> search(String query, int limit, ReadFilter filter) throws IOException {
+    PageBuilder page = new PageBuilder(limit);
+    for (Documents.Source hit : index.search(query, limit, filter)) {
+      if (!page.isFull()) {
+        rows.get(hit.subject(), hit.key(), filter)
+            .filter(row -> row.offset() == hit.offset())
+            .ifPresent(page::add);
+      }
+    }
+    return page.rows();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (rows) {
+      index.close();
+    }
+  }
+}

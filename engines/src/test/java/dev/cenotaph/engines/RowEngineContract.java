@@ -1,0 +1,145 @@
+package dev.cenotaph.engines;
+
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.readAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.participant.contract.EngineContract;
+import dev.cenotaph.participant.contract.StoreFixture;
+import dev.cenotaph.protocol.Limits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every built-in engine's tests: the participant's contract, and the rules of RowEngine. */
+public abstract class RowEngineContract extends EngineContract {
+  private static final int MODEL_STEPS = 150;
+
+  protected abstract RowEngine open(Path folder) throws IOException;
+
+  /** Whether writing a key again adds a row, rather than replacing one. */
+  protected abstract boolean appends();
+
+  @Override
+  protected final StoreFixture newStore(Path folder) throws IOException {
+    return new JournaledStore(folder.resolve("contract"), this::open);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  final void agreesWithAModelThroughCrashesAndRestores(long seed, @TempDir Path folder)
+      throws IOException {
+    JournaledStore store = new JournaledStore(folder, this::open);
+    try {
+      ModelRun run = new ModelRun(store, appends(), seed);
+      for (int i = 0; i < MODEL_STEPS; i++) {
+        run.step();
+      }
+      run.checkEverything();
+    } finally {
+      store.close();
+    }
+  }
+
+  @Test
+  final void replayBringsBackAKeptRowThatARedoneSweepRemoved(@TempDir Path folder)
+      throws IOException {
+    Change.Put reopened = put(2, "ann", 3, "k", "new");
+    try (RowEngine engine = open(folder)) {
+      engine.apply(List.of(put(1, "ann", 1, "k", "old")));
+      engine.sweep(everyRowOf("ann"), 10);
+      engine.apply(List.of(reopened));
+      engine.flush();
+    }
+    try (RowEngine engine = open(folder)) {
+      engine.sweep(everyRowOf("ann"), 10);
+      engine.apply(List.of(reopened));
+
+      assertThat(readAll(10, at -> engine.scan(at, 10, SHOW_ALL))).containsExactly(reopened);
+    }
+  }
+
+  @Test
+  final void pagesOfLargeValuesStopNearTheByteLimit(@TempDir Path folder) throws IOException {
+    List<Change.Put> written = new ArrayList<>();
+    Random random = new Random(1);
+    for (int i = 1; i <= 7; i++) {
+      byte[] bytes = new byte[Limits.VALUE_BYTES];
+      random.nextBytes(bytes);
+      written.add(
+          new Change.Put(i, "ann", 1, "k" + i, new Value.InMemory(ByteString.copyFrom(bytes))));
+    }
+    try (RowEngine engine = open(folder)) {
+      engine.apply(List.copyOf(written));
+
+      int fit = Page.BYTES / Limits.VALUE_BYTES;
+      assertThat(readAll(fit, at -> engine.list("ann", at, 100, SHOW_ALL)))
+          .containsExactlyInAnyOrderElementsOf(written);
+      assertThat(readAll(fit, at -> engine.scan(at, 100, SHOW_ALL)))
+          .containsExactlyInAnyOrderElementsOf(written);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../x", "%", "-1", "not a cursor"})
+  final void malformedCursorIsRefused(String cursor, @TempDir Path folder) throws IOException {
+    try (RowEngine engine = open(folder)) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> engine.list("ann", cursor, 10, SHOW_ALL));
+      assertThatIllegalArgumentException().isThrownBy(() -> engine.scan(cursor, 10, SHOW_ALL));
+    }
+  }
+
+  @Test
+  final void readsAndSnapshotsAlongsideWritesSeeAllThatCameBefore(@TempDir Path folder)
+      throws IOException {
+    List<Change> log =
+        IntStream.rangeClosed(1, 1500)
+            .<Change>mapToObj(i -> put(i, "ann", 1, "k" + i, ""))
+            .toList();
+    AtomicInteger applied = new AtomicInteger();
+    var loop = Executors.newSingleThreadExecutor();
+    try (RowEngine engine = open(folder.resolve("live"))) {
+      Io.Action writes =
+          () -> {
+            for (Change change : log) {
+              engine.apply(List.of(change));
+              engine.sweep(everyRowOf("bo"), 10);
+              applied.incrementAndGet();
+            }
+          };
+      var writer = CompletableFuture.runAsync(() -> Io.run(writes), loop);
+      do {
+        int before = applied.get();
+        Path copy = folder.resolve("copy-" + before + "-" + System.nanoTime());
+        engine.snapshot(copy);
+        assertThat(readAll(100, at -> engine.list("ann", at, 100, SHOW_ALL)))
+            .doesNotHaveDuplicates()
+            .hasSizeGreaterThanOrEqualTo(before);
+        assertThat(engine.verifier().count(everyRowOf("ann"))[0]).isGreaterThanOrEqualTo(before);
+        try (RowEngine restored = open(copy)) {
+          restored.apply(log.subList(before, log.size()));
+          assertThat(restored.verifier().count(everyRowOf("ann"))).containsExactly(log.size());
+        }
+      } while (!writer.isDone());
+      writer.join();
+    } finally {
+      loop.shutdown();
+    }
+  }
+}
