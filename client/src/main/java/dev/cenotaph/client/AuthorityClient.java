@@ -1,5 +1,7 @@
 package dev.cenotaph.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Generations;
@@ -104,9 +106,11 @@ public final class AuthorityClient {
 
   /**
    * Completes once every store has confirmed the erasure. It waits through outages, until the
-   * future is cancelled or timed out. Waits for many ids share their calls.
+   * future is cancelled or timed out. Waits for many ids share their calls. An id that is no
+   * erasure's never completes.
    */
   public CompletableFuture<Void> awaitComplete(long id) {
+    checkArgument(id > 0 && id < Long.MAX_VALUE, "An erasure's id is a positive number");
     return completions.await(id);
   }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.AwaitRequest;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
-import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,7 +69,7 @@ final class Completions {
         polls += calls.size();
       }
       for (List<Waiter> waiters : calls) {
-        poll(waiters).whenComplete((done, failure) -> pollEnded());
+        poll(waiters);
       }
     }
 
@@ -79,13 +78,20 @@ final class Completions {
       add(List.of());
     }
 
-    private CompletableFuture<Void> poll(List<Waiter> waiters) {
+    private void poll(List<Waiter> waiters) {
       AwaitRequest.Builder request = AwaitRequest.newBuilder().setWaitMs(waitMs);
       waiters.forEach(waiter -> request.addIds(waiter.id()));
-      return authority
+      authority
           .call(ErasuresGrpc.getAwaitCompleteMethod(), request.build(), Duration.ofMillis(waitMs))
-          .thenAccept(reply -> answered(waiters, new HashSet<>(reply.getCompleteList())))
-          .exceptionallyCompose(failure -> failed(waiters, failure));
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null) {
+                  answered(waiters, new HashSet<>(reply.getCompleteList()));
+                } else {
+                  failed(waiters, failure);
+                }
+                pollEnded();
+              });
     }
 
     private void answered(List<Waiter> waiters, Set<Long> complete) {
@@ -100,19 +106,12 @@ final class Completions {
       (complete.isEmpty() ? oldIds : this).add(left);
     }
 
-    private CompletableFuture<Void> failed(List<Waiter> waiters, Throwable failure) {
-      if (ticker.closed() || Outcomes.barred(Status.fromThrowable(failure))) {
-        waiters.forEach(waiter -> waiter.complete().completeExceptionally(failure));
-      } else if (Futures.transientFailure(failure)) {
+    private void failed(List<Waiter> waiters, Throwable failure) {
+      if (Futures.transientFailure(failure) && !ticker.closed()) {
         oldIds.add(waiters);
-      } else if (waiters.size() == 1) {
-        waiters.get(0).complete().completeExceptionally(failure);
       } else {
-        // One caller's unknown id must not fail the others that shared its call.
-        List<List<Waiter>> halves = Lists.partition(waiters, (waiters.size() + 1) / 2);
-        return Futures.all(halves, this::poll).thenAccept(done -> {});
+        waiters.forEach(waiter -> waiter.complete().completeExceptionally(failure));
       }
-      return CompletableFuture.completedFuture(null);
     }
   }
 }

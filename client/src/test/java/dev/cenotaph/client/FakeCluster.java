@@ -1,0 +1,87 @@
+package dev.cenotaph.client;
+
+import com.google.common.collect.Iterables;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Servers;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Real gRPC servers on loopback, with fake services behind them. */
+final class FakeCluster implements AutoCloseable {
+  static final String TOKEN = "token";
+
+  private final List<StoreSpec> stores = new ArrayList<>();
+  private final List<NodeSpec> nodes = new ArrayList<>();
+  private final Map<String, Server> servers = new HashMap<>();
+  private final List<CenotaphClient> clients = new ArrayList<>();
+
+  /** Starts a store with one shard for each service, and returns the first. */
+  FakeRows store(String name, StoreKind kind, FakeRows... shards) throws IOException {
+    stores.add(new StoreSpec(name, kind, shards.length, null));
+    for (int shard = 0; shard < shards.length; shard++) {
+      add(name, shard, shards[shard]);
+    }
+    return shards[0];
+  }
+
+  void authority(List<? extends BindableService> members) throws IOException {
+    for (int i = 0; i < members.size(); i++) {
+      add(null, i, members.get(i));
+    }
+  }
+
+  CenotaphClient client(ClientOptions options) {
+    return client(TOKEN, options);
+  }
+
+  CenotaphClient client(String token, ClientOptions options) {
+    ClusterFile file = new ClusterFile(ClusterFile.FORMAT, "test", stores, nodes, null, null);
+    clients.add(new CenotaphClient(file, token, options));
+    return Iterables.getLast(clients);
+  }
+
+  void kill(String node) throws InterruptedException {
+    servers.get(node).shutdownNow().awaitTermination();
+  }
+
+  void restart(String node, BindableService service) throws IOException {
+    serve(new ClusterMap("test", stores, nodes).node(node), service);
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(CenotaphClient::close);
+    servers.values().forEach(Server::shutdownNow);
+  }
+
+  private void add(String store, int shard, BindableService service) throws IOException {
+    nodes.add(spec(store, shard, serve(spec(store, shard, 0), service)));
+  }
+
+  private int serve(NodeSpec node, BindableService service) throws IOException {
+    ClusterMap alone = new ClusterMap("test", stores, List.of(node));
+    List<Grant> grants = List.of(Grant.of("app", Role.WRITER, TOKEN));
+    NodeConfig config =
+        new NodeConfig(NodeConfig.FORMAT, node.name(), alone, "127.0.0.1", "", grants, null, null);
+    servers.put(node.name(), Servers.start(config, new Grants(grants), List.of(service)));
+    return servers.get(node.name()).getPort();
+  }
+
+  private static NodeSpec spec(String store, int shard, int port) {
+    String name = (store == null ? "authority" : store) + "-" + shard;
+    return new NodeSpec(name, store, shard, "", "127.0.0.1:" + port, List.of(), "", "");
+  }
+}

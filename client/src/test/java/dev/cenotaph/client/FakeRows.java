@@ -1,0 +1,180 @@
+package dev.cenotaph.client;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.AckReply;
+import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.CountRequest;
+import dev.cenotaph.protocol.v1.GetRequest;
+import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.SearchRequest;
+import dev.cenotaph.protocol.v1.TakeRequest;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.protocol.v1.WriteBatch;
+import dev.cenotaph.protocol.v1.WriteReply;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A store node whose answers a test scripts. By default it accepts every write at once. */
+class FakeRows extends RowsGrpc.RowsImplBase {
+  static final long BOOT_ID = 77;
+
+  final Queue<Received> writes = new ConcurrentLinkedQueue<>();
+  final AtomicInteger batches = new AtomicInteger();
+  final Map<String, ByteString> blobs = new ConcurrentHashMap<>();
+  final Queue<Row> jobs = new ConcurrentLinkedQueue<>();
+  final Set<Long> acked = ConcurrentHashMap.newKeySet();
+  final AtomicInteger takes = new AtomicInteger();
+  volatile Consumer<Received> script = Received::accept;
+
+  record Received(long id, Mutation write, StreamObserver<WriteReply> replies) {
+    void accept() {
+      reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1));
+    }
+
+    void refuse(Reason reason, boolean auditPending) {
+      Refusal.Builder refusal =
+          Refusal.newBuilder()
+              .setSequence(9)
+              .setReason(reason)
+              .setExpectedGeneration(2)
+              .setObservedGeneration(write.getGeneration());
+      reject(
+          Rejection.newBuilder()
+              .setRefused(
+                  Refused.newBuilder()
+                      .setRefusal(refusal)
+                      .setBootId(BOOT_ID)
+                      .setAuditPending(auditPending)));
+    }
+
+    void turnAway(TurnedAway.Cause cause) {
+      reject(Rejection.newBuilder().setTurnedAway(TurnedAway.newBuilder().setCause(cause)));
+    }
+
+    private void reject(Rejection.Builder rejection) {
+      reply(WriteReply.newBuilder().addRejections(rejection.setId(id)));
+    }
+
+    private void reply(WriteReply.Builder reply) {
+      synchronized (replies) {
+        replies.onNext(reply.build());
+      }
+    }
+  }
+
+  void staySilent() {
+    script = write -> {};
+  }
+
+  List<String> keys() {
+    return writes.stream().map(received -> received.write().getKey()).toList();
+  }
+
+  @Override
+  public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> replies) {
+    return observer(
+        batch -> {
+          batches.incrementAndGet();
+          for (int i = 0; i < batch.getWritesCount(); i++) {
+            Received write = new Received(batch.getFirstId() + i, batch.getWrites(i), replies);
+            Consumer<Received> answer = script;
+            writes.add(write);
+            answer.accept(write);
+          }
+        },
+        () -> {});
+  }
+
+  @Override
+  public StreamObserver<Mutation> upload(StreamObserver<WriteReply> replies) {
+    List<Mutation> pieces = new ArrayList<>();
+    return observer(
+        pieces::add,
+        () -> {
+          Mutation first = pieces.get(0);
+          blobs.put(
+              first.getKey(), ByteString.copyFrom(Lists.transform(pieces, Mutation::getValue)));
+          script.accept(new Received(0, first, replies));
+          replies.onCompleted();
+        });
+  }
+
+  @Override
+  public void get(GetRequest request, StreamObserver<Row> replies) {
+    ByteString value = blobs.getOrDefault(request.getKey(), ByteString.EMPTY);
+    for (int at = 0; at < value.size(); at += Limits.VALUE_BYTES) {
+      ByteString piece = value.substring(at, Math.min(value.size(), at + Limits.VALUE_BYTES));
+      replies.onNext(Row.newBuilder().setKey(request.getKey()).setValue(piece).build());
+    }
+    replies.onCompleted();
+  }
+
+  @Override
+  public void count(CountRequest request, StreamObserver<CountReply> replies) {
+    answer(replies, CountReply.newBuilder().setRows(writes.size()).build());
+  }
+
+  @Override
+  public void search(SearchRequest request, StreamObserver<RowPage> replies) {
+    answer(replies, RowPage.newBuilder().addAllRows(jobs).build());
+  }
+
+  @Override
+  public void take(TakeRequest request, StreamObserver<RowPage> replies) {
+    List<Row> taken =
+        Stream.generate(jobs::poll).limit(request.getMax()).takeWhile(Objects::nonNull).toList();
+    takes.addAndGet(taken.isEmpty() ? 0 : 1);
+    CompletableFuture.delayedExecutor(taken.isEmpty() ? 20 : 0, TimeUnit.MILLISECONDS)
+        .execute(() -> answer(replies, RowPage.newBuilder().addAllRows(taken).build()));
+  }
+
+  @Override
+  public void ack(AckRequest request, StreamObserver<AckReply> replies) {
+    acked.addAll(request.getJobIdsList());
+    answer(replies, AckReply.getDefaultInstance());
+  }
+
+  static <T> void answer(StreamObserver<T> replies, T reply) {
+    replies.onNext(reply);
+    replies.onCompleted();
+  }
+
+  private static <T> StreamObserver<T> observer(Consumer<T> onMessage, Runnable onEnd) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(T message) {
+        onMessage.accept(message);
+      }
+
+      @Override
+      public void onError(Throwable cancelled) {}
+
+      @Override
+      public void onCompleted() {
+        onEnd.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,106 @@
+package dev.cenotaph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Row;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ReadsAndBlobsTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private FakeRows node;
+  private StoreClient documents;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = cluster.store("documents", StoreKind.BLOB, new FakeRows());
+    documents = cluster.client(ClientOptions.DEFAULT).store("documents");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theLargestBlobGoesUpAndComesBack() throws Exception {
+    byte[] blob = random(Limits.BLOB_BYTES);
+    assertThat(documents.upload("s", 1, "k", new ByteArrayInputStream(blob)))
+        .isEqualTo(Outcomes.ACCEPTED);
+
+    ByteArrayOutputStream back = new ByteArrayOutputStream();
+    assertThat(documents.download("s", "k", back)).isTrue();
+    assertThat(Arrays.mismatch(back.toByteArray(), blob)).isEqualTo(-1);
+    assertThat(documents.download("s", "absent", back)).isFalse();
+  }
+
+  @Test
+  void aLargeWriteIsStreamedByItself() throws Exception {
+    ByteString value = ByteString.copyFrom(random(3 * Limits.VALUE_BYTES + 1));
+    assertThat(documents.write(Write.put("s", 1, "k", value)).get()).isEqualTo(Outcomes.ACCEPTED);
+    assertThat(node.writes).isEmpty();
+    assertThat(documents.get("s", "k").get().orElseThrow().getValue()).isEqualTo(value);
+    assertThat(documents.get("s", "absent").get()).isEmpty();
+  }
+
+  @Test
+  void anUploadThatIsTooLargeOrUnreadableStoresNothing() throws Exception {
+    InputStream tooLarge = new ByteArrayInputStream(new byte[Limits.BLOB_BYTES + 1]);
+    assertThat(documents.upload("s", 1, "k", tooLarge)).isInstanceOf(Outcome.Invalid.class);
+
+    InputStream closed = InputStream.nullInputStream();
+    closed.close();
+    InputStream broken = new SequenceInputStream(new ByteArrayInputStream(random(1 << 20)), closed);
+    assertThatThrownBy(() -> documents.upload("s", 1, "k", broken)).isInstanceOf(IOException.class);
+
+    assertThat(documents.count("s").get()).isZero();
+    assertThat(node.blobs).isEmpty();
+  }
+
+  @Test
+  void anUploadCanBeRefusedOrFindItsNodeDown() throws Exception {
+    node.script = write -> write.refuse(Reason.ERASED, false);
+    assertThat(documents.upload("s", 1, "k", InputStream.nullInputStream()))
+        .isInstanceOf(Outcome.Erased.class);
+
+    cluster.kill("documents-0");
+    StoreClient fresh = cluster.client(ClientOptions.DEFAULT).store("documents");
+    assertThat(fresh.upload("s", 1, "k", InputStream.nullInputStream()))
+        .isInstanceOf(Outcome.Unreachable.class);
+  }
+
+  @Test
+  void aSearchTakesEveryShardsBestMatchesFirst() throws Exception {
+    FakeRows[] shards = {new FakeRows(), new FakeRows()};
+    Stream.of("a1", "a2", "a3")
+        .forEach(k -> shards[0].jobs.add(Row.newBuilder().setKey(k).build()));
+    shards[1].jobs.add(Row.newBuilder().setKey("b1").build());
+    cluster.store("search", StoreKind.SEARCH, shards);
+
+    assertThat(cluster.client(ClientOptions.DEFAULT).store("search").search("q", 3).get())
+        .extracting(Row::getKey)
+        .containsExactly("a1", "b1", "a2");
+  }
+
+  private static byte[] random(int length) {
+    byte[] bytes = new byte[length];
+    new Random(1).nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.cenotaph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class WorkersTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final Map<Long, Job.Result> results = new ConcurrentHashMap<>();
+  private FakeRows queue;
+  private FakeRows ledger;
+  private CenotaphClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    queue = cluster.store("queue", StoreKind.QUEUE, new FakeRows());
+    ledger = cluster.store("ledger", StoreKind.KEY_VALUE, new FakeRows());
+    client = cluster.client(ClientOptions.DEFAULT);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void thousandsOfJobsRunAtOnceAndNoMore() {
+    enqueue(6000);
+    AtomicInteger started = new AtomicInteger();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Workers workers =
+        start(
+            5000,
+            job -> {
+              started.incrementAndGet();
+              return release.thenCompose(go -> writeResult(job));
+            });
+    await().until(() -> started.get() == 5000);
+    assertThat(queue.jobs).hasSize(1000);
+    assertThat(queue.takes).hasValue(5);
+
+    release.complete(null);
+    await().atMost(Duration.ofSeconds(40)).until(queue.jobs::isEmpty);
+    workers.close();
+
+    assertThat(queue.acked).hasSize(6000);
+    assertThat(ledger.writes).hasSize(6000).allMatch(sent -> sent.write().getGeneration() == 3);
+  }
+
+  @Test
+  void retriesKeepTheJobsGeneration() {
+    ledger.script =
+        write -> {
+          switch (ledger.writes.size()) {
+            case 1 -> write.refuse(Reason.UNVERIFIED, false);
+            case 2 -> write.turnAway(TurnedAway.Cause.OVERLOADED);
+            default -> write.accept();
+          }
+        };
+    assertThat(runOneJob(this::writeResult)).isEqualTo(Job.Result.DONE);
+    assertThat(ledger.writes).hasSize(3).allMatch(sent -> sent.write().getGeneration() == 3);
+    assertThat(queue.acked).containsExactly(1L);
+  }
+
+  @Test
+  void anErasedSubjectsJobIsDroppedAndAcknowledged() {
+    ledger.script = write -> write.refuse(Reason.ERASED, false);
+    assertThat(runOneJob(this::writeResult)).isEqualTo(Job.Result.DROPPED);
+    assertThat(ledger.writes).hasSize(1);
+    assertThat(queue.acked).containsExactly(1L);
+  }
+
+  @Test
+  void anUnknownWriteIsNotResentAndItsJobStaysQueued() {
+    ledger.script = write -> write.replies().onError(Status.UNAVAILABLE.asException());
+    assertThat(runOneJob(job -> writeResult(job).exceptionally(swallowed -> null)))
+        .isEqualTo(Job.Result.FAILED);
+    assertThat(ledger.writes).hasSize(1);
+    assertThat(queue.acked).isEmpty();
+  }
+
+  @Test
+  void aHandlerThatThrowsLeavesItsJobQueued() {
+    Workers.Handler broken =
+        job -> {
+          throw new IllegalStateException("broken");
+        };
+    assertThat(runOneJob(broken)).isEqualTo(Job.Result.FAILED);
+    assertThat(queue.acked).isEmpty();
+  }
+
+  @Test
+  void workersOutliveARestartOfTheQueue() throws Exception {
+    cluster.kill("queue-0");
+    Workers workers = start(10, this::writeResult);
+    queue = new FakeRows();
+    enqueue(20);
+    cluster.restart("queue-0", queue);
+    await().until(() -> queue.acked.size() == 20);
+    workers.close();
+  }
+
+  private Job.Result runOneJob(Workers.Handler handler) {
+    enqueue(1);
+    Workers workers = start(1, handler);
+    await().until(() -> !results.isEmpty());
+    workers.close();
+    return results.get(1L);
+  }
+
+  private CompletableFuture<Void> writeResult(Job job) {
+    return job.put(client.store("ledger"), job.key(), job.value());
+  }
+
+  private Workers start(int concurrency, Workers.Handler handler) {
+    WorkerListener listener =
+        new WorkerListener() {
+          @Override
+          public void finished(Job job, Job.Result result) {
+            results.put(job.id(), result);
+          }
+        };
+    WorkerOptions options =
+        new WorkerOptions(concurrency, Duration.ofMinutes(1), ForkJoinPool.commonPool(), listener);
+    return Workers.start(client.store("queue"), options, handler);
+  }
+
+  private void enqueue(int jobs) {
+    for (int id = 1; id <= jobs; id++) {
+      queue.jobs.add(
+          Row.newBuilder().setOffset(id).setSubject("s" + id).setGeneration(3).setKey("k").build());
+    }
+  }
+}
