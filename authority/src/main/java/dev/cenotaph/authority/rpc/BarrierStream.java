@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.v1.BarrierRequest;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +34,16 @@ final class BarrierStream implements StreamObserver<BarrierRequest> {
   }
 
   @Override
-  public synchronized void onNext(BarrierRequest request) {
+  public void onNext(BarrierRequest request) {
     try {
       ParticipationService.requireSelf(caller, request.getFrom().getNode());
-      barriers.answer(request).ifPresent(replies::onNext);
+      // Reading fences can take milliseconds, so it stays outside the lock that notices need.
+      send(barriers.answer(request));
     } catch (StatusRuntimeException | IllegalArgumentException e) {
       // The server closes the call, and no notice may follow that.
       end();
       throw e;
     }
-    requested = false;
-    resume();
   }
 
   @Override
@@ -55,6 +55,12 @@ final class BarrierStream implements StreamObserver<BarrierRequest> {
   public void onCompleted() {
     end();
     replies.onCompleted();
+  }
+
+  private synchronized void send(Optional<BarrierReply> answer) {
+    answer.ifPresent(replies::onNext);
+    requested = false;
+    resume();
   }
 
   private synchronized void offer(BarrierReply latest) {

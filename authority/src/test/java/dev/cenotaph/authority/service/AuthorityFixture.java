@@ -1,0 +1,121 @@
+package dev.cenotaph.authority.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three authority nodes, with a ledger of two shards and a search store, all started once. */
+abstract class AuthorityFixture {
+  static final ClusterMap MAP = map(store("ledger", 2), store("search", 1));
+
+  final SteppedLoop loop = new SteppedLoop();
+  MemoryCluster cluster;
+  Authority authority;
+  Participants participants;
+  private long sequence;
+
+  @BeforeEach
+  void startCluster(@TempDir Path folder) {
+    cluster = new MemoryCluster(MAP, 3, loop, folder);
+    authority = node(0).operations();
+    participants = node(0).participants();
+    loop.advance(Duration.ofSeconds(1));
+    List.of("ledger-0", "ledger-1", "search-0").forEach(node -> start(node, 1, 0));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  AuthorityNode node(int number) {
+    return cluster.members.get(number).node;
+  }
+
+  /** Runs all that is due, without letting time pass. */
+  <T> CompletableFuture<T> settled(CompletableFuture<T> future) {
+    loop.advance(Duration.ZERO);
+    return future;
+  }
+
+  <T> T answer(CompletableFuture<T> future) {
+    assertThat(settled(future)).isDone();
+    return future.join();
+  }
+
+  long erase(String subject) {
+    return answer(authority.erase(List.of(change(subject, 0)), "ann")).get(0).getErasureId();
+  }
+
+  Erasure erasure(long id) {
+    return answer(authority.erasure(id)).orElseThrow();
+  }
+
+  StartReply start(String node, long bootId, long replaces) {
+    return answer(participants.start(startRequest(node, bootId, replaces)));
+  }
+
+  Receipt.Builder receipt(String node, long... verified) {
+    return Receipt.newBuilder()
+        .setFrom(incarnation(node, 1))
+        .setSequence(++sequence)
+        .setVerified(Positions.of(verified).toMessage())
+        .setVerifiedAtMs(1000 + sequence);
+  }
+
+  Standing confirm(Receipt.Builder receipt) {
+    return answer(participants.confirm(receipt.build())).getStanding();
+  }
+
+  void complete(long id, String subject) {
+    confirm(receipt(owner(subject), id));
+    confirm(receipt("search-0", id));
+  }
+
+  static String owner(String subject) {
+    return "ledger-" + Ids.shard(subject, 2);
+  }
+
+  static StartRequest startRequest(String node, long bootId, long replaces) {
+    return StartRequest.newBuilder()
+        .setClusterId(MAP.id())
+        .setNode(node)
+        .setBootId(bootId)
+        .setReplaces(replaces)
+        .build();
+  }
+
+  static Incarnation incarnation(String node, long number) {
+    return Incarnation.newBuilder().setNode(node).setNumber(number).build();
+  }
+
+  static SubjectChange change(String subject, long expected) {
+    return SubjectChange.newBuilder().setSubject(subject).setExpectedGeneration(expected).build();
+  }
+
+  static StoreSpec store(String name, int shards) {
+    return new StoreSpec(name, StoreKind.KEY_VALUE, shards, null);
+  }
+
+  static ClusterMap map(StoreSpec... stores) {
+    return new ClusterMap("test", List.of(stores), List.of());
+  }
+}

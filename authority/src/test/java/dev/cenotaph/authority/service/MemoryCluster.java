@@ -1,0 +1,111 @@
+package dev.cenotaph.authority.service;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.ClusterMap;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Authority nodes on one loop, with a list in place of Raft. Node 0 leads. A command commits at
+ * once, and each node applies it unless the test holds that node back.
+ */
+final class MemoryCluster implements AutoCloseable {
+  final List<ByteString> committed = new ArrayList<>();
+  final List<Member> members = new ArrayList<>();
+  private final Loop loop;
+
+  MemoryCluster(ClusterMap map, int size, Loop loop, Path folder) {
+    this.loop = loop;
+    for (int i = 0; i < size; i++) {
+      members.add(new Member(new FenceMachine(folder.resolve("node-" + i), map.id())));
+    }
+    members.forEach(member -> member.start(map));
+  }
+
+  /**
+   * Commits a command, as a submit or as a late duplicate of one, and gives the leader's answer.
+   */
+  ByteString commit(ByteString command) {
+    committed.add(command);
+    members.stream().skip(1).forEach(Member::apply);
+    return members.get(0).apply();
+  }
+
+  @Override
+  public void close() {
+    members.forEach(member -> member.machine.close());
+  }
+
+  final class Member implements Group {
+    AuthorityNode node;
+    boolean caughtUp = true;
+    private final FenceMachine machine;
+    private CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
+    private int applied;
+
+    private Member(FenceMachine machine) {
+      this.machine = machine;
+      Io.run(machine::reset);
+    }
+
+    /** Starts this node's logic afresh, on the state that it has. */
+    void start(ClusterMap map) {
+      List<Peer> peers =
+          IntStream.range(0, members.size())
+              .mapToObj(members::get)
+              .filter(other -> other != this)
+              .<Peer>map(other -> revision -> other.node.awaitApplied(revision))
+              .toList();
+      node =
+          new AuthorityNode(
+              map, new Replica(this, machine), peers, new AuthorityNode.Loops(loop, loop));
+    }
+
+    void holdBack() {
+      released = new CompletableFuture<>();
+    }
+
+    void release() {
+      CompletableFuture<Void> waiting = released;
+      released = CompletableFuture.completedFuture(null);
+      apply();
+      waiting.complete(null);
+    }
+
+    private ByteString apply() {
+      ByteString answer = ByteString.EMPTY;
+      while (released.isDone() && applied < committed.size()) {
+        answer = machine.apply(applied + 1, committed.get(applied));
+        applied++;
+      }
+      return answer;
+    }
+
+    @Override
+    public CompletableFuture<ByteString> submit(ByteString command) {
+      return CompletableFuture.supplyAsync(() -> commit(command), loop);
+    }
+
+    @Override
+    public CompletableFuture<Void> catchUp() {
+      return released;
+    }
+
+    @Override
+    public boolean caughtUp() {
+      return caughtUp;
+    }
+
+    @Override
+    public boolean leads() {
+      return this == members.get(0);
+    }
+  }
+}
