@@ -1,0 +1,99 @@
+package dev.cenotaph.authority.replication;
+
+import dev.cenotaph.authority.replication.StartupGate.Floor;
+import dev.cenotaph.authority.replication.StartupGate.Inquiry;
+import dev.cenotaph.authority.replication.StartupGate.Report;
+import dev.cenotaph.authority.replication.wire.PollRequest;
+import dev.cenotaph.authority.replication.wire.Standing;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does the polling that the {@link StartupGate} needs, and has Ratis act on its decisions. */
+final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final int STEPS_PER_POLL = 4;
+  private static final int STEPS_PER_WARNING = 400;
+
+  private final Seat seat;
+  private final StartupGate gate;
+  private final RatisServer server;
+  private final Peers peers;
+  private final long bootId = new SecureRandom().nextLong();
+  private final LogPosition lastAtStart;
+  private final AtomicReference<Optional<Floor>> found = new AtomicReference<>(Optional.empty());
+  private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
+  private long steps;
+  private boolean standing;
+
+  Admission(Seat seat, StartupGate gate, RatisServer server, Peers peers) {
+    this.seat = seat;
+    this.gate = gate;
+    this.server = server;
+    this.peers = peers;
+    lastAtStart = server.last();
+  }
+
+  /** To be called often, by one thread at a time. */
+  void step() throws IOException {
+    askForTerms();
+    if (standing) {
+      return;
+    }
+    Floor floor = found.getAndSet(Optional.empty()).filter(gate::prefers).orElse(null);
+    if (floor != null) {
+      server.followFrom(floor.term());
+      gate.adopt(floor);
+      LOG.info("The {} log ended at {} and must reach {}", seat.group(), lastAtStart, floor);
+    }
+    if (gate.mayStand(server.last())) {
+      server.allowStanding();
+      standing = true;
+    } else if (steps++ % STEPS_PER_POLL == 0) {
+      poll();
+    } else if (steps % STEPS_PER_WARNING == 0) {
+      LOG.warn(
+          "The {} group is waiting for {}",
+          seat.group(),
+          gate.polled()
+              ? "a leader to bring its log up to date"
+              : "all of " + seat.others() + ", or a caught-up majority with a leader, to answer");
+    }
+  }
+
+  private void poll() {
+    List<CompletableFuture<Standing>> answers =
+        peers.pollAll(PollRequest.newBuilder().setBootId(bootId));
+    Polls.decide(
+            answers,
+            heard -> gate.floorOf(heard.stream().map(Admission::report).toList(), lastAtStart))
+        .thenAccept(floor -> floor.ifPresent(any -> found.set(floor)));
+  }
+
+  private static Report report(Standing standing) {
+    return new Report(
+        standing.getTerm(),
+        new LogPosition(standing.getLastTerm(), standing.getLastIndex()),
+        standing.getCaughtUp(),
+        standing.getLeads());
+  }
+
+  private void askForTerms() {
+    Inquiry inquiry = gate.inquiry();
+    for (String member : inquiry.members()) {
+      if (beingAsked.add(member)) {
+        peers
+            .poll(member, PollRequest.newBuilder())
+            .thenAccept(answer -> gate.heard(inquiry, member, answer.getTerm()))
+            .whenComplete((done, failure) -> beingAsked.remove(member));
+      }
+    }
+  }
+}

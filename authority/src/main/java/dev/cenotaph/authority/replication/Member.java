@@ -1,0 +1,224 @@
+package dev.cenotaph.authority.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.wire.PollRequest;
+import dev.cenotaph.authority.replication.wire.Standing;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Group} on Ratis. */
+final class Member implements Group, AutoCloseable {
+  private static final int TICK_MS = 25;
+  private static final int REDIAL_S = 2;
+
+  private final Seat seat;
+  private final Machine machine;
+  private final Peers peers;
+  private final StartupGate gate;
+  private final Applied applied = new Applied();
+  private final Budget appends = new Budget();
+  private final Submissions submissions = new Submissions(this::leader, this::commitAt);
+  private final ReadIndex readIndex = new ReadIndex(this::pollEveryMember);
+
+  /** Makes the calls into Ratis that can block. */
+  private final ExecutorService appender;
+
+  /** Has a second thread since redialling can block. */
+  private final ScheduledExecutorService timer;
+
+  private volatile @Nullable RatisServer server;
+  private volatile boolean caughtUp;
+  private volatile boolean leaderSeen;
+  private volatile boolean closing;
+
+  Member(Seat seat, Machine machine) {
+    this.seat = seat;
+    this.machine = machine;
+    peers = new Peers(seat);
+    gate = new StartupGate(seat.others());
+    appender = Executors.newSingleThreadExecutor(threads(seat.group() + "-append"));
+    timer = Executors.newScheduledThreadPool(2, threads(seat.group() + "-timer-%d"));
+  }
+
+  void start() throws IOException {
+    RatisServer started = RatisServer.start(seat, machine, gate, applied);
+    server = started;
+    Admission admission = new Admission(seat, gate, started, peers);
+    every(TICK_MS, () -> tick(started, admission));
+    every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
+  }
+
+  @Override
+  public CompletableFuture<ByteString> submit(ByteString command) {
+    return submissions.submit(command);
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp() {
+    return readIndex.find().thenCompose(applied::reach);
+  }
+
+  @Override
+  public boolean caughtUp() {
+    if (!caughtUp && gate.mayAnswer(applied.position())) {
+      caughtUp = true;
+    }
+    return caughtUp;
+  }
+
+  @Override
+  public boolean leads() {
+    RatisServer running = server;
+    return running != null && running.leads();
+  }
+
+  CompletableFuture<ByteString> commitHere(ByteString command) {
+    return appends.spend(
+        command, () -> onAppender(running -> Io.call(() -> running.append(command))));
+  }
+
+  /** Answers the poll of a member that is starting. */
+  CompletableFuture<Standing> report(String starting, long bootId) {
+    gate.sawStart(starting, bootId);
+    return onAppender(
+        running -> {
+          Standing.Builder standing = describe(running);
+          LogPosition last = running.last();
+          return CompletableFuture.completedFuture(
+              standing.setLastTerm(last.term()).setLastIndex(last.index()).build());
+        });
+  }
+
+  /** Answers any other poll. */
+  CompletableFuture<Standing> standing() {
+    RatisServer running = server;
+    if (running == null) {
+      return notRunning();
+    }
+    Standing.Builder standing = describe(running);
+    if (!standing.getLeads()) {
+      return CompletableFuture.completedFuture(standing.build());
+    }
+    // The commit index itself often names one of Ratis's own entries, and followers learn only
+    // at the next heartbeat that such an entry is committed.
+    return applied
+        .reach(running.commitIndex())
+        .thenApply(reached -> standing.setReadIndex(applied.commandIndex()).build());
+  }
+
+  private Standing.Builder describe(RatisServer running) {
+    boolean polled = gate.polled();
+    long termBefore = running.term();
+    boolean leads = running.leads();
+    long term = Math.max(gate.votingTerm(), running.term());
+    return Standing.newBuilder()
+        .setTerm(term)
+        .setLeads(leads && term == termBefore)
+        .setPolled(polled)
+        .setCaughtUp(caughtUp());
+  }
+
+  private List<CompletableFuture<Standing>> pollEveryMember() {
+    List<CompletableFuture<Standing>> answers =
+        new ArrayList<>(peers.pollAll(PollRequest.newBuilder()));
+    answers.add(standing());
+    return answers;
+  }
+
+  private Optional<String> leader() {
+    return Optional.ofNullable(server).flatMap(RatisServer::leader);
+  }
+
+  private CompletableFuture<ByteString> commitAt(String leader, ByteString command) {
+    return leader.equals(seat.config().name())
+        ? commitHere(command)
+        : peers.commit(leader, command);
+  }
+
+  private void tick(RatisServer running, Admission admission) throws IOException {
+    if (!running.alive()) {
+      throw new IOException("Ratis closed its server or its log");
+    }
+    peers.redial();
+    admission.step();
+    submissions.retry();
+    readIndex.retry();
+    applied.forgetExpired();
+    if (running.leader().isPresent()) {
+      leaderSeen = true;
+    }
+  }
+
+  private void redialIfLeaderless(RatisServer running) {
+    if (!leaderSeen) {
+      running.redial();
+    }
+    leaderSeen = false;
+  }
+
+  private void every(long periodMs, Io.Action step) {
+    timer.scheduleWithFixedDelay(
+        () -> {
+          try {
+            step.run();
+          } catch (IOException | RuntimeException | Error e) {
+            if (!closing) {
+              Fatal.halt("The " + seat.group() + " group has failed", e);
+            }
+          }
+        },
+        periodMs,
+        periodMs,
+        MILLISECONDS);
+  }
+
+  private <T> CompletableFuture<T> onAppender(Function<RatisServer, CompletableFuture<T>> call) {
+    RatisServer running = server;
+    if (running == null) {
+      return notRunning();
+    }
+    try {
+      return CompletableFuture.completedFuture(running).thenComposeAsync(call, appender);
+    } catch (RejectedExecutionException closed) {
+      return notRunning();
+    }
+  }
+
+  private static <T> CompletableFuture<T> notRunning() {
+    return CompletableFuture.failedFuture(Deadlines.unavailable("This member is not running"));
+  }
+
+  private static ThreadFactory threads(String name) {
+    return new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build();
+  }
+
+  @Override
+  public void close() {
+    closing = true;
+    RatisServer running = server;
+    server = null;
+    MoreExecutors.shutdownAndAwaitTermination(timer, Deadlines.CALL_S, SECONDS);
+    MoreExecutors.shutdownAndAwaitTermination(appender, Deadlines.CALL_S, SECONDS);
+    peers.close();
+    if (running != null) {
+      Io.run(running::close);
+    }
+  }
+}

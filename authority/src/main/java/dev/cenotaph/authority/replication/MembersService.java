@@ -1,0 +1,77 @@
+package dev.cenotaph.authority.replication;
+
+import dev.cenotaph.authority.replication.wire.CommitReply;
+import dev.cenotaph.authority.replication.wire.CommitRequest;
+import dev.cenotaph.authority.replication.wire.MembersGrpc;
+import dev.cenotaph.authority.replication.wire.PollRequest;
+import dev.cenotaph.authority.replication.wire.Standing;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves the other authority nodes' polls and forwarded commands. */
+final class MembersService extends MembersGrpc.MembersImplBase {
+  private final Set<String> others;
+  private final Map<String, Member> groups;
+
+  MembersService(Set<String> others, Map<String, Member> groups) {
+    this.others = others;
+    this.groups = groups;
+  }
+
+  @Override
+  public void poll(PollRequest request, StreamObserver<Standing> reply) {
+    String caller = requireMember();
+    Member member = group(request.getGroup());
+    send(
+        request.hasBootId() ? member.report(caller, request.getBootId()) : member.standing(),
+        reply);
+  }
+
+  @Override
+  public void commit(CommitRequest request, StreamObserver<CommitReply> reply) {
+    requireMember();
+    send(
+        group(request.getGroup())
+            .commitHere(request.getCommand())
+            .thenApply(answer -> CommitReply.newBuilder().setAnswer(answer).build()),
+        reply);
+  }
+
+  private String requireMember() {
+    String caller = Callers.require(Role.NODE).name();
+    if (!others.contains(caller)) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Only another authority node may call this")
+          .asRuntimeException();
+    }
+    return caller;
+  }
+
+  private Member group(String name) {
+    Member member = groups.get(name);
+    if (member == null) {
+      throw new IllegalArgumentException("The groups are " + groups.keySet());
+    }
+    return member;
+  }
+
+  private static <T> void send(CompletableFuture<T> result, StreamObserver<T> reply) {
+    // Without a handler, answering a caller that has given up throws.
+    ((ServerCallStreamObserver<T>) reply).setOnCancelHandler(() -> {});
+    result.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            reply.onNext(value);
+            reply.onCompleted();
+          } else {
+            reply.onError(failure);
+          }
+        });
+  }
+}

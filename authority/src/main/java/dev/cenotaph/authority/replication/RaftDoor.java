@@ -1,0 +1,164 @@
+package dev.cenotaph.authority.replication;
+
+import java.util.Set;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/**
+ * Stands before a Raft port. It lets in only the other members' votes, appends and snapshots, and
+ * only as far as the {@link StartupGate} allows. Ratis's client and admin services are shut out.
+ */
+final class RaftDoor implements ServerInterceptor {
+  private static final Set<String> METHODS =
+      Set.of(
+          RaftServerProtocolServiceGrpc.getRequestVoteMethod().getFullMethodName(),
+          RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName(),
+          RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName());
+
+  private final Set<String> others;
+  private final StartupGate gate;
+  private final RatisMachine machine;
+  private final LogFolder logFolder;
+
+  /**
+   * Ratis checks an append's term under its lock but adds the entries after it, so it could vote in
+   * between on a log without them, and still acknowledge them.
+   */
+  private final Object logChanges = new Object();
+
+  RaftDoor(Set<String> others, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
+    this.others = others;
+    this.gate = gate;
+    this.machine = machine;
+    this.logFolder = logFolder;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    if (!METHODS.contains(call.getMethodDescriptor().getFullMethodName()) || !fromMember(call)) {
+      call.close(Status.PERMISSION_DENIED.withDescription("Members' Raft only"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    if (!gate.polled()) {
+      call.close(Status.UNAVAILABLE.withDescription("This member is starting"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return new Requests<>(call, next.startCall(new Replies<>(call), headers));
+  }
+
+  private boolean fromMember(ServerCall<?, ?> call) {
+    SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+    if (session == null) {
+      return true;
+    }
+    try {
+      String subject = session.getPeerPrincipal().getName();
+      return others.stream().anyMatch(member -> subject.equals("CN=" + member));
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  private boolean admits(Object request) {
+    if (request instanceof RequestVoteRequestProto vote) {
+      TermIndexProto entry = vote.getCandidateLastEntry();
+      LogPosition last =
+          entry.getTerm() == 0
+              ? LogPosition.NONE
+              : new LogPosition(entry.getTerm(), entry.getIndex());
+      String candidate = vote.getServerRequest().getRequestorId().toStringUtf8();
+      return vote.getPreVote()
+          ? gate.mayFavour(last)
+          : gate.admitVote(candidate, vote.getCandidateTerm(), last);
+    }
+    if (request instanceof InstallSnapshotRequestProto install
+        && install.getSnapshotChunk().getRequestIndex() == 0) {
+      return machine.prepareToReceive();
+    }
+    return true;
+  }
+
+  private final class Requests<Q> extends SimpleForwardingServerCallListener<Q> {
+    private final ServerCall<Q, ?> call;
+    private boolean refused;
+
+    Requests(ServerCall<Q, ?> call, ServerCall.Listener<Q> ratis) {
+      super(ratis);
+      this.call = call;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void onMessage(Q request) {
+      if (request instanceof AppendEntriesRequestProto append && append.getEntriesCount() == 0) {
+        // A heartbeat that names no entry would commit entry 0, even if ours is another leader's.
+        delegate()
+            .onMessage(
+                append.hasPreviousLog()
+                    ? request
+                    : (Q) append.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
+        return;
+      }
+      synchronized (logChanges) {
+        if (refused) {
+          return;
+        }
+        if (admits(request)) {
+          delegate().onMessage(request);
+        } else {
+          refused = true;
+          call.close(Status.UNAVAILABLE.withDescription("Not admitted now"), new Metadata());
+        }
+      }
+    }
+
+    /** This is where gRPC runs a unary call, such as a vote. */
+    @Override
+    public void onHalfClose() {
+      synchronized (logChanges) {
+        if (!refused) {
+          delegate().onHalfClose();
+        }
+      }
+    }
+  }
+
+  private final class Replies<Q, R> extends SimpleForwardingServerCall<Q, R> {
+    Replies(ServerCall<Q, R> call) {
+      super(call);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void sendMessage(R reply) {
+      if (reply instanceof RequestVoteReplyProto vote) {
+        logFolder.sync();
+        // A candidate ignores a voter that shows an empty log. The gate makes that needless, and
+        // it would leave one surviving disk unable to win.
+        super.sendMessage((R) vote.toBuilder().clearLastEntry().build());
+        return;
+      }
+      if (reply instanceof AppendEntriesReplyProto append) {
+        logFolder.syncTerm(append.getTerm());
+      }
+      super.sendMessage(reply);
+    }
+  }
+}

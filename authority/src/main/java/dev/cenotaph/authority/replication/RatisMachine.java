@@ -1,0 +1,184 @@
+package dev.cenotaph.authority.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a {@link Machine} to Ratis. If the machine or the log fails, the process halts. */
+final class RatisMachine extends BaseStateMachine {
+  private final Machine machine;
+  private final Seat seat;
+  private final Snapshots snapshots;
+  private final LogFolder logFolder;
+  private final Applied applied;
+  private volatile boolean installing;
+  private volatile boolean closing;
+
+  // Only the thread that applies touches these, once it has started.
+  private LogPosition lastSnapshot = LogPosition.NONE;
+  private long commandsSinceSnapshot;
+  private long bytesSinceSnapshot;
+
+  RatisMachine(Seat seat, Machine machine, LogFolder logFolder, Applied applied) {
+    this.seat = seat;
+    this.machine = machine;
+    this.logFolder = logFolder;
+    this.applied = applied;
+    snapshots = new Snapshots(seat.folder());
+  }
+
+  /** Ratis shades protobuf, so bytes change type on the way in and out. */
+  static Message message(ByteString bytes) {
+    return Message.valueOf(
+        org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(
+            bytes.asReadOnlyByteBuffer()));
+  }
+
+  static ByteString bytes(org.apache.ratis.thirdparty.com.google.protobuf.ByteString shaded) {
+    return UnsafeByteOperations.unsafeWrap(shaded.toByteArray());
+  }
+
+  /**
+   * Spends the member's vote in its present term on itself, if it has cast none. Ratis loads "no
+   * vote" as a vote for a nameless member, which {@link RatisServer#followFrom} could not name.
+   */
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    RaftStorageMetadata saved = storage.getMetadataFile().getMetadata();
+    if (saved.getVotedFor().toString().isEmpty()) {
+      storage
+          .getMetadataFile()
+          .persist(RaftStorageMetadata.valueOf(saved.getTerm(), server.getId()));
+    }
+  }
+
+  void load() throws IOException {
+    lastSnapshot = snapshots.load(machine);
+    commandsSinceSnapshot = 0;
+    bytesSinceSnapshot = 0;
+    setLastAppliedTermIndex(TermIndex.valueOf(lastSnapshot.term(), lastSnapshot.index()));
+    applied.advanceByCommand(lastSnapshot);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    ByteString command = bytes(entry.getStateMachineLogEntry().getLogData());
+    CompletableFuture<Message> answer = new CompletableFuture<>();
+    orHalt(
+        "apply a command",
+        () -> answer.complete(message(machine.apply(entry.getIndex(), command))));
+    commandsSinceSnapshot++;
+    bytesSinceSnapshot += command.size();
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    applied.advanceByCommand(new LogPosition(entry.getTerm(), entry.getIndex()));
+    return answer;
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    applied.advance(new LogPosition(term, index));
+  }
+
+  /**
+   * Ratis asks after every batch, and purges its log up to the index returned. That is the index of
+   * the snapshot before this one, so that a member that is slightly behind needs only the log.
+   */
+  @Override
+  public synchronized long takeSnapshot() {
+    if (installing
+        || (commandsSinceSnapshot < seat.snapshots().commands()
+            && bytesSinceSnapshot < seat.snapshots().bytes())) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    LogPosition previous = lastSnapshot;
+    lastSnapshot = applied.position();
+    commandsSinceSnapshot = 0;
+    bytesSinceSnapshot = 0;
+    orHalt("take a snapshot", () -> snapshots.take(machine, lastSnapshot, previous));
+    return previous.index();
+  }
+
+  /** Whether a leader may begin to send a snapshot: not while the last one is being loaded. */
+  boolean prepareToReceive() {
+    if (installing) {
+      return false;
+    }
+    orHalt("make room for a snapshot", snapshots::clearIncoming);
+    return true;
+  }
+
+  /** Ratis calls this when a leader's snapshot has arrived, before it swaps the folders. */
+  @Override
+  public synchronized void pause() {
+    installing = true;
+    orHalt("sync the leader's snapshot", snapshots::sealIncoming);
+  }
+
+  @Override
+  public void reinitialize() {
+    orHalt("load the leader's snapshot", this::load);
+    installing = false;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return installing ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  /** Ratis calls this before each sync of its log. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    orHalt("sync its log", logFolder::syncNewSegments);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    halt("write its log", cause);
+  }
+
+  /** From now on a failure is taken for part of the shutdown. */
+  void expectClose() {
+    closing = true;
+  }
+
+  void halt(String step, Throwable cause) {
+    if (!closing) {
+      Fatal.halt("The " + seat.group() + " group cannot " + step, cause);
+    }
+  }
+
+  private void orHalt(String step, Io.Action action) {
+    try {
+      action.run();
+    } catch (IOException | RuntimeException | Error e) {
+      halt(step, e);
+      throw new IllegalStateException("Cannot " + step, e);
+    }
+  }
+}

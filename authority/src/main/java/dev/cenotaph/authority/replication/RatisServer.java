@@ -1,0 +1,222 @@
+package dev.cenotaph.authority.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.DurableFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.ProtoUtils;
+
+/** One group's running Ratis server. It starts unable to stand for election. */
+final class RatisServer implements AutoCloseable {
+  private static final int FORMAT = 1;
+
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftGroupId groupId;
+  private final RatisMachine machine;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong callIds = new AtomicLong();
+
+  private RatisServer(RaftServer server, RaftGroupId groupId, RatisMachine machine)
+      throws IOException {
+    this.server = server;
+    this.groupId = groupId;
+    this.machine = machine;
+    division = server.getDivision(groupId);
+  }
+
+  static RatisServer start(Seat seat, Machine state, StartupGate gate, Applied applied)
+      throws IOException {
+    checkPort(seat);
+    UUID id =
+        UUID.nameUUIDFromBytes((seat.config().cluster().id() + "/" + seat.group()).getBytes(UTF_8));
+    Path storage = claimFolder(seat).resolve("log");
+    Path segments = storage.resolve(id.toString()).resolve("current");
+    DurableFiles.createFolder(segments);
+    LogFolder logFolder = new LogFolder(segments);
+    RatisMachine machine = new RatisMachine(seat, state, logFolder, applied);
+    machine.load();
+    RaftGroupId groupId = RaftGroupId.valueOf(id);
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(seat.config().name()))
+            .setGroup(RaftGroup.valueOf(groupId, members(seat)))
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.properties(seat, storage))
+            .setParameters(
+                RatisSettings.parameters(
+                    seat, new RaftDoor(seat.others(), gate, machine, logFolder)))
+            .build();
+    server.start();
+    // Ratis makes the folder anew when it formats it.
+    DurableFiles.sync(segments.resolve(".."));
+    RatisServer started = new RatisServer(server, groupId, machine);
+    server.leaderElectionManagement(
+        LeaderElectionManagementRequest.newPause(started.clientId, server.getId(), groupId, 0));
+    started.followFrom(0);
+    return started;
+  }
+
+  /** Ratis would end the process with a stack trace. */
+  private static void checkPort(Seat seat) throws IOException {
+    InetAddress bind = InetAddress.getByName(seat.config().bind());
+    if (seat.config().tls() == null && !bind.isLoopbackAddress()) {
+      throw new IOException("Without TLS, Raft listens only on loopback, not on " + bind);
+    }
+    int port = RatisSettings.port(seat);
+    try (ServerSocket probe = new ServerSocket()) {
+      probe.bind(new InetSocketAddress(bind, port));
+    } catch (IOException e) {
+      throw new IOException(
+          "Cannot listen on " + seat.config().bind() + ":" + port + "; is the port in use?", e);
+    }
+  }
+
+  private static Path claimFolder(Seat seat) throws IOException {
+    Path stamp = seat.folder().resolve("format");
+    String expected = "format " + FORMAT + " of cluster " + seat.config().cluster().id();
+    if (!Files.exists(stamp)) {
+      DurableFiles.createFolder(seat.folder());
+      DurableFiles.replace(stamp, expected.getBytes(UTF_8));
+    }
+    String found = Files.readString(stamp);
+    if (!found.equals(expected)) {
+      throw new IOException(seat.folder() + " holds " + found + ", not " + expected);
+    }
+    return seat.folder();
+  }
+
+  private static List<RaftPeer> members(Seat seat) {
+    return seat.config().cluster().authority().stream()
+        .map(
+            node -> RaftPeer.newBuilder().setId(node.name()).setAddress(seat.address(node)).build())
+        .toList();
+  }
+
+  /**
+   * Makes the member a follower with a fresh election timer, in this term or its own if that is
+   * higher. Ratis has no call for that, but does it on a vote request. This one shows an empty log,
+   * and names whoever has the member's vote already, or else the member itself.
+   */
+  void followFrom(long term) throws IOException {
+    RaftPeerId votedFor = division.getRaftLog().loadMetadata().getVotedFor();
+    boolean voted = term <= term() && !votedFor.toString().isEmpty();
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId))
+                    .setRequestorId((voted ? votedFor : server.getId()).toByteString())
+                    .setReplyId(server.getId().toByteString()))
+            .setCandidateTerm(Math.max(term, term()))
+            .build());
+  }
+
+  void allowStanding() throws IOException {
+    server.leaderElectionManagement(
+        LeaderElectionManagementRequest.newResume(clientId, server.getId(), groupId, 0));
+    // A member whose timer ran out while it could not stand is a candidate that holds no election.
+    if (division.getInfo().isCandidate()) {
+      followFrom(0);
+    }
+  }
+
+  /** Appends a command if this member leads. It blocks while the log's queue is full. */
+  CompletableFuture<ByteString> append(ByteString command) throws IOException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(groupId)
+            .setCallId(callIds.incrementAndGet())
+            .setMessage(RatisMachine.message(command))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    // The server's method of this name would hand the request to a pool and wait for it.
+    return ((RaftClientAsynchronousProtocol) division)
+        .submitClientRequestAsync(request)
+        .thenApply(
+            reply -> {
+              if (!reply.isSuccess()) {
+                throw Deadlines.unavailable(server.getId() + " does not lead");
+              }
+              return RatisMachine.bytes(reply.getMessage().getContent());
+            });
+  }
+
+  /** Drops the connections to the others. gRPC may wait two minutes to redial one that failed. */
+  void redial() {
+    for (RaftPeer peer : division.getGroup().getPeers()) {
+      if (!peer.getId().equals(server.getId())) {
+        ((GrpcServicesImpl) server.getServerRpc()).getProxies().resetProxy(peer.getId());
+      }
+    }
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  /** Whether this member leads and has applied an entry of its own term. */
+  boolean leads() {
+    return division.getInfo().isLeader() && division.getInfo().isLeaderReady();
+  }
+
+  Optional<String> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  long commitIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
+  }
+
+  /** The end of the log, synced or not. It blocks while the log's queue is full. */
+  LogPosition last() {
+    TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    return Comparators.max(
+        entry == null ? LogPosition.NONE : new LogPosition(entry.getTerm(), entry.getIndex()),
+        snapshot == null
+            ? LogPosition.NONE
+            : new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
+  }
+
+  /** After most failures Ratis closes its server or its log, and leaves the process running. */
+  boolean alive() {
+    return division.getInfo().isAlive() && division.getRaftLog().isOpened();
+  }
+
+  @Override
+  public void close() throws IOException {
+    machine.expectClose();
+    server.close();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.cenotaph.authority.replication;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.HostAndPort;
+import dev.cenotaph.protocol.config.Tls;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.util.CertificateUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where this project departs from Ratis's defaults. */
+final class RatisSettings {
+  private static final TimeDuration NEVER = TimeDuration.valueOf(20, DAYS);
+  private static final int ENTRY_BYTES = Group.COMMAND_BYTES + (64 << 10);
+
+  private RatisSettings() {}
+
+  static int port(Seat seat) {
+    return HostAndPort.fromString(seat.address(seat.config().self())).getPort();
+  }
+
+  static RaftProperties properties(Seat seat, Path storage) {
+    RaftProperties properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+    network(properties, seat);
+    elections(properties);
+    log(properties);
+    return properties;
+  }
+
+  static Parameters parameters(Seat seat, ServerInterceptor door) throws IOException {
+    Parameters parameters = new Parameters();
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (builder, types) -> builder.intercept(door));
+    Tls tls = seat.config().tls();
+    if (tls != null) {
+      GrpcConfigKeys.TLS.setConf(parameters, mutual(tls));
+    }
+    return parameters;
+  }
+
+  private static void network(RaftProperties properties, Seat seat) {
+    RaftConfigKeys.Rpc.setType(properties, new RatisTransport());
+    GrpcConfigKeys.Server.setHost(properties, seat.config().bind());
+    GrpcConfigKeys.Server.setPort(properties, port(seat));
+    GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));
+    GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf(ENTRY_BYTES + (2 << 20)));
+    // By default a member that was down for a while waits up to five seconds to hear again.
+    Log.Appender.setRetryPolicy(properties, "1ms,10,100ms,1000000000");
+    // A commit takes two appends to reach a follower's machine, and each would wait this long.
+    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+  }
+
+  private static void elections(RaftProperties properties) {
+    Rpc.setTimeoutMin(properties, TimeDuration.valueOf(300, MILLISECONDS));
+    Rpc.setTimeoutMax(properties, TimeDuration.valueOf(600, MILLISECONDS));
+    // Elections can be suspended only after the start, and none may slip in before that.
+    Rpc.setFirstElectionTimeoutMin(properties, NEVER);
+    Rpc.setFirstElectionTimeoutMax(properties, NEVER);
+    // A leader that lost its majority may hold the only log that can win.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, TimeDuration.ONE_SECOND);
+    // By default the server closes itself after a pause of a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
+  }
+
+  private static void log(RaftProperties properties) {
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(ENTRY_BYTES));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(ENTRY_BYTES + 8));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("16MB"));
+    Log.setSegmentCacheNumMax(properties, 3);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
+    // Composed appends reach the log later, on another thread, where a vote can overtake them.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    // A dead member must not keep the log from being purged.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+    // RatisMachine decides when a snapshot is due.
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+    RaftServerConfigKeys.Write.setElementLimit(properties, Budget.COMMANDS);
+    // It holds every answer, and no request here is ever sent twice under one id.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.valueOf(1, SECONDS));
+  }
+
+  private static GrpcTlsConfig mutual(Tls tls) throws IOException {
+    try {
+      return new GrpcTlsConfig(
+          CertificateUtils.getPrivateKey(pem(tls.keyPem())),
+          CertificateUtils.getX509Certificates(pem(tls.certificatePem()))[0],
+          List.of(CertificateUtils.getX509Certificates(pem(tls.caPem()))),
+          true);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("Cannot read the TLS material", e);
+    }
+  }
+
+  private static InputStream pem(String text) {
+    return new ByteArrayInputStream(text.getBytes(US_ASCII));
+  }
+}

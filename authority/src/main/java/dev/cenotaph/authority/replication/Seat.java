@@ -1,0 +1,38 @@
+package dev.cenotaph.authority.replication;
+
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A node's place in one group.
+ *
+ * @param slot which of a node's Raft addresses the group uses
+ */
+record Seat(NodeConfig config, String group, int slot, SnapshotInterval snapshots) {
+  /** A snapshot is taken when this many commands, or bytes of them, follow the last one. */
+  record SnapshotInterval(long commands, long bytes) {
+    static final SnapshotInterval DEFAULT = new SnapshotInterval(50_000, 64 << 20);
+  }
+
+  String address(NodeSpec member) {
+    return member.raft().get(slot);
+  }
+
+  Path folder() {
+    return Path.of(config.self().dataDir(), "raft", group).toAbsolutePath().normalize();
+  }
+
+  Set<String> others() {
+    return othersOf(config);
+  }
+
+  static Set<String> othersOf(NodeConfig config) {
+    return config.cluster().authority().stream()
+        .map(NodeSpec::name)
+        .filter(name -> !name.equals(config.name()))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.cenotaph.authority.replication;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a member may do after a start, given that its disk may be old or empty and that it
+ * cannot tell. It does no I/O, and any thread may call. {@code models/startup.pml} checks the rule.
+ *
+ * <p>The member polls the others for a {@link Floor}, which covers every entry and every vote that
+ * it may have forgotten. Until it has one it takes no part in Raft. Then it follows leaders from
+ * the floor's term on, and votes as if it held the floor's entry. It stands once it does hold that
+ * entry, and answers once it has applied it.
+ *
+ * <p>A forgotten vote may have gone to a candidate that the poll missed, and could still help to
+ * elect it. So whoever starts, or answers a starting member, asks each other member for its term,
+ * and votes for it only in a later one.
+ */
+public final class StartupGate {
+  /** Another member's answer to a poll that was sent after this member started. */
+  public record Report(long term, LogPosition last, boolean caughtUp, boolean leads) {}
+
+  /** The highest term and the best log that a sufficient poll found. */
+  public record Floor(long term, LogPosition entry) {}
+
+  /** The members whose terms must be asked for. Answers count only for the same generation. */
+  public record Inquiry(long generation, Set<String> members) {}
+
+  private final Set<String> others;
+  private final Map<String, Long> bootIds = new HashMap<>();
+  private final Map<String, Long> spentTerms = new HashMap<>();
+  private long generation;
+  private long votingTerm;
+  private @Nullable Floor floor;
+  private boolean open;
+
+  public StartupGate(Set<String> others) {
+    this.others = Set.copyOf(others);
+  }
+
+  /**
+   * The floor, if the reports suffice: those of all the others, or of a caught-up majority of the
+   * membership that includes the leader of the highest term. Only that leader knows which entries
+   * this member has acknowledged that are not yet committed, and it may still count them.
+   */
+  public Optional<Floor> floorOf(Collection<Report> reports, LogPosition ownLast) {
+    long term = reports.stream().mapToLong(Report::term).max().orElse(0);
+    boolean majority = reports.stream().filter(Report::caughtUp).count() > (others.size() + 1) / 2;
+    boolean leader = reports.stream().anyMatch(report -> report.leads() && report.term() == term);
+    if (reports.size() < others.size() && !(majority && leader)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Floor(term, reports.stream().map(Report::last).reduce(ownLast, Comparators::max)));
+  }
+
+  /**
+   * Whether to adopt this floor. Every sufficient poll gives a safe one, and a later one is lower
+   * if the best log ended in entries that were never synced, which nobody could ever reach.
+   */
+  public synchronized boolean prefers(Floor found) {
+    return floor == null || (!open && !found.entry().reaches(floor.entry()));
+  }
+
+  /** Adopts a floor. The caller has first raised the member's own term to the floor's. */
+  public synchronized void adopt(Floor found) {
+    floor = floor == null ? found : new Floor(Math.max(floor.term(), found.term()), found.entry());
+  }
+
+  public synchronized boolean polled() {
+    return floor != null;
+  }
+
+  /** Whether the member may stand, now that its log ends here. Once it may, it always may. */
+  public synchronized boolean mayStand(LogPosition ownLast) {
+    open |= floor != null && ownLast.reaches(floor.entry());
+    return open;
+  }
+
+  public synchronized boolean mayAnswer(LogPosition applied) {
+    return floor != null && applied.reaches(floor.entry());
+  }
+
+  /** Whether Raft may consider a candidate whose log ends here, in a pre-vote. */
+  public synchronized boolean mayFavour(LogPosition candidateLast) {
+    return floor != null && (open || candidateLast.reaches(floor.entry()));
+  }
+
+  /** Whether Raft may consider a real vote. If so, {@link #votingTerm} reflects it from now on. */
+  public synchronized boolean admitVote(String candidate, long term, LogPosition candidateLast) {
+    boolean admitted =
+        floor != null
+            && term > floor.term()
+            && term > spentTerms.getOrDefault(candidate, Long.MAX_VALUE)
+            && mayFavour(candidateLast);
+    if (admitted) {
+      votingTerm = Math.max(votingTerm, term);
+    }
+    return admitted;
+  }
+
+  /** The least term to report, since an admitted vote may not have reached Raft yet. */
+  public synchronized long votingTerm() {
+    return votingTerm;
+  }
+
+  /** To be called before answering the poll of a member that is starting. */
+  public synchronized void sawStart(String member, long bootId) {
+    if (!Long.valueOf(bootId).equals(bootIds.put(member, bootId))) {
+      generation++;
+      spentTerms.clear();
+    }
+  }
+
+  public synchronized Inquiry inquiry() {
+    return new Inquiry(generation, Sets.difference(others, spentTerms.keySet()).immutableCopy());
+  }
+
+  /** Records a term that a member reported when asked after {@code inquiry} was made. */
+  public synchronized void heard(Inquiry inquiry, String member, long term) {
+    if (inquiry.generation() == generation) {
+      spentTerms.putIfAbsent(member, term);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.cenotaph.authority.replication;
+
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.Tls;
+import dev.cenotaph.protocol.rpc.Servers;
+import io.grpc.Server;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Authority members in this process, on real Ratis servers, disks and loopback ports. */
+final class Cluster implements AutoCloseable {
+  static final String STORE_NODE = "store-0";
+  private static final int PATIENCE_S = 90;
+
+  // Below the range that the system hands to outgoing connections, which could take the port of a
+  // member while it is down.
+  private static final int FIRST_PORT = 21_000;
+  private static final int PORTS = 500;
+
+  private record Node(Replication replication, Server rpc, ListMachine fence, ListMachine audit) {}
+
+  private final Path root;
+  private final ClusterMap map;
+  private final List<Grant> grants = new ArrayList<>();
+  private final Map<Integer, Node> running = new ConcurrentHashMap<>();
+  private int nextPort = ThreadLocalRandom.current().nextInt(PORTS);
+  SnapshotInterval snapshots = SnapshotInterval.DEFAULT;
+  Function<String, Tls> tls = name -> null;
+
+  Cluster(Path root, int members) {
+    this.root = root;
+    map =
+        new ClusterMap(
+            "test", List.of(), IntStream.range(0, members).mapToObj(this::spec).toList());
+    Stream.concat(map.nodes().stream().map(NodeSpec::name), Stream.of(STORE_NODE))
+        .forEach(name -> grants.add(Grant.of(name, Role.NODE, "token-" + name)));
+  }
+
+  private NodeSpec spec(int member) {
+    List<String> raft = List.of(freeAddress(), freeAddress());
+    return new NodeSpec(
+        "authority-" + member, null, member, "", freeAddress(), raft, disk(member).toString(), "");
+  }
+
+  private String freeAddress() {
+    for (int tries = 0; tries < PORTS; tries++) {
+      int port = FIRST_PORT + nextPort++ % PORTS;
+      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + probe.getLocalPort();
+      } catch (IOException inUse) {
+        // Try the next.
+      }
+    }
+    throw new IllegalStateException("No port is free");
+  }
+
+  NodeConfig config(String name) {
+    return new NodeConfig(
+        1, name, map, "127.0.0.1", "token-" + name, grants, tls.apply(name), null);
+  }
+
+  NodeConfig config(int member) {
+    return config(map.nodes().get(member).name());
+  }
+
+  Path disk(int member) {
+    return root.resolve("disk-" + member);
+  }
+
+  Cluster startAll() throws Exception {
+    start(IntStream.range(0, map.nodes().size()).toArray());
+    awaitCaughtUp();
+    return this;
+  }
+
+  void start(int... members) throws IOException {
+    for (int member : members) {
+      ListMachine fence = new ListMachine();
+      ListMachine audit = new ListMachine();
+      Replication replication = new Replication(config(member), fence, audit, snapshots);
+      Server rpc =
+          Servers.start(config(member), new Grants(grants), List.of(replication.service()));
+      running.put(member, new Node(replication, rpc, fence, audit));
+      replication.start();
+    }
+  }
+
+  void stop(int... members) {
+    IntStream.of(members)
+        .mapToObj(running::remove)
+        .map(node -> CompletableFuture.runAsync(() -> stop(node), task -> new Thread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static void stop(Node node) {
+    node.rpc().shutdownNow();
+    node.replication().close();
+  }
+
+  void wipe(int member) throws IOException {
+    MoreFiles.deleteRecursively(disk(member), ALLOW_INSECURE);
+  }
+
+  /** Copies a stopped member's disk. */
+  Path backUp(int member) throws IOException {
+    Path copy = root.resolve("copy-" + member);
+    try (Stream<Path> paths = Files.walk(disk(member))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(disk(member).relativize(path)));
+      }
+    }
+    return copy;
+  }
+
+  void restore(int member, Path copy) throws IOException {
+    wipe(member);
+    Files.move(copy, disk(member));
+  }
+
+  Group fence(int member) {
+    return running.get(member).replication().fence();
+  }
+
+  Group audit(int member) {
+    return running.get(member).replication().audit();
+  }
+
+  ListMachine fenceMachine(int member) {
+    return running.get(member).fence();
+  }
+
+  ListMachine auditMachine(int member) {
+    return running.get(member).audit();
+  }
+
+  int leader() throws InterruptedException {
+    int[] leader = {-1};
+    await(
+        "a leader",
+        () -> {
+          leader[0] = running.keySet().stream().filter(m -> fence(m).leads()).findAny().orElse(-1);
+          return leader[0] >= 0;
+        });
+    return leader[0];
+  }
+
+  /** Commits a fence command, trying again after a failure as any caller must. */
+  void commit(int member, String command) throws InterruptedException {
+    ByteString bytes = ByteString.copyFromUtf8(command);
+    assertThat(insist(() -> fence(member).submit(bytes))).isEqualTo(bytes);
+  }
+
+  /** What a member has applied after catching up, without the repeats that retries may cause. */
+  List<String> read(int member) throws InterruptedException {
+    insist(() -> fence(member).catchUp());
+    return fenceMachine(member).commands().stream().distinct().toList();
+  }
+
+  void awaitCaughtUp() throws InterruptedException {
+    for (int member : running.keySet()) {
+      await(
+          "member " + member + " to catch up",
+          () -> fence(member).caughtUp() && audit(member).caughtUp());
+    }
+  }
+
+  static <T> T insist(Supplier<CompletableFuture<T>> call) throws InterruptedException {
+    List<T> result = new ArrayList<>();
+    await(
+        "a call to succeed",
+        () -> call.get().thenApply(result::add).exceptionally(e -> false).join());
+    return result.get(0);
+  }
+
+  static void await(String what, BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_S);
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline - System.nanoTime()).as("time left to wait for " + what).isPositive();
+      Thread.sleep(10);
+    }
+  }
+
+  @Override
+  public void close() {
+    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+}

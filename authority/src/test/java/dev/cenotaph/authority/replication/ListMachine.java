@@ -1,0 +1,51 @@
+package dev.cenotaph.authority.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps the first characters of each command, and answers with the whole command. */
+final class ListMachine implements Machine {
+  private static final int KEPT_BYTES = 20;
+
+  private final List<String> commands = new ArrayList<>();
+  private int restores;
+
+  @Override
+  public synchronized ByteString apply(long index, ByteString command) {
+    commands.add(command.substring(0, Math.min(KEPT_BYTES, command.size())).toStringUtf8());
+    return command;
+  }
+
+  @Override
+  public synchronized void snapshot(Path folder) throws IOException {
+    Files.write(Files.createDirectory(folder.resolve("nested")).resolve("commands"), commands);
+    Files.createFile(folder.resolve("empty"));
+  }
+
+  @Override
+  public synchronized void restore(Path folder) throws IOException {
+    if (folder.toFile().list().length != 2) {
+      throw new IOException("The snapshot has gained or lost files");
+    }
+    commands.clear();
+    commands.addAll(Files.readAllLines(folder.resolve("nested/commands")));
+    restores++;
+  }
+
+  @Override
+  public synchronized void reset() {
+    commands.clear();
+  }
+
+  synchronized List<String> commands() {
+    return List.copyOf(commands);
+  }
+
+  synchronized int restores() {
+    return restores;
+  }
+}

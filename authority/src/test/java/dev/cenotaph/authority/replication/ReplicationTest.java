@@ -1,0 +1,121 @@
+package dev.cenotaph.authority.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import io.grpc.Status;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicationTest {
+  @TempDir Path root;
+
+  @Test
+  void anyMemberCommitsAndEveryMemberAppliesInOneOrder() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      List<CompletableFuture<ByteString>> answers =
+          IntStream.range(0, 300)
+              .mapToObj(i -> cluster.fence(i % 3).submit(ByteString.copyFromUtf8("c" + i)))
+              .toList();
+      for (int i = 0; i < answers.size(); i++) {
+        assertThat(answers.get(i).join().toStringUtf8()).isEqualTo("c" + i);
+      }
+      cluster.commit(1, "x".repeat(Group.COMMAND_BYTES));
+      Cluster.insist(() -> cluster.audit(2).submit(ByteString.copyFromUtf8("event")));
+      Cluster.insist(() -> cluster.audit(0).catchUp());
+
+      assertThat(cluster.read(0))
+          .hasSize(302)
+          .isEqualTo(cluster.read(1))
+          .isEqualTo(cluster.read(2));
+      assertThat(cluster.auditMachine(0).commands()).containsOnly("event");
+    }
+  }
+
+  @Test
+  void survivesTheLeaderAndThenARestartOfAll() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "before");
+      int leader = cluster.leader();
+      cluster.stop(leader);
+      cluster.commit((leader + 1) % 3, "after");
+      cluster.stop((leader + 1) % 3, (leader + 2) % 3);
+
+      cluster.startAll();
+      for (int member = 0; member < 3; member++) {
+        assertThat(cluster.fenceMachine(member).commands()).containsOnly("before", "after");
+      }
+    }
+  }
+
+  @Test
+  void withoutAMajorityCallsFailAndTheQueueIsBounded() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      int leader = cluster.leader();
+      cluster.read(leader);
+      cluster.stop((leader + 1) % 3, (leader + 2) % 3);
+      Group alone = cluster.fence(leader);
+
+      CompletableFuture<Void> read = alone.catchUp();
+      ByteString big = ByteString.copyFrom(new byte[Group.COMMAND_BYTES]);
+      List<CompletableFuture<ByteString>> writes =
+          IntStream.range(0, 6).mapToObj(i -> alone.submit(big)).toList();
+
+      assertThat(failure(read)).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(failure(writes.get(0))).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(failure(writes.get(5))).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+      assertThat(failure(alone.submit(big.concat(big)))).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    }
+  }
+
+  @Test
+  void laggingAndEmptyMembersAreSentASnapshot() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      cluster.snapshots = new SnapshotInterval(1000, 8 << 20);
+      cluster.startAll().commit(0, "first");
+      int leader = cluster.leader();
+      int lagging = (leader + 1) % 3;
+      int wiped = (leader + 2) % 3;
+      cluster.stop(lagging);
+      for (int i = 0; i < 12; i++) {
+        cluster.commit(leader, i + "x".repeat(4 << 20));
+      }
+      try (Stream<Path> files = Files.walk(cluster.disk(leader).resolve("raft/fence"))) {
+        assertThat(files.map(file -> file.getFileName().toString()))
+            .as("the first segment is purged")
+            .noneMatch(name -> name.startsWith("log_0-"));
+      }
+
+      cluster.start(lagging);
+      assertThat(cluster.read(lagging)).hasSize(13).isEqualTo(cluster.read(leader));
+      assertThat(cluster.fenceMachine(lagging).restores()).isPositive();
+
+      cluster.stop(wiped);
+      cluster.wipe(wiped);
+      cluster.start(wiped);
+      cluster.commit(wiped, "last");
+      List<String> expected = cluster.read(wiped);
+      assertThat(expected).hasSize(14).isEqualTo(cluster.read(leader));
+
+      cluster.stop(0, 1, 2);
+      cluster.startAll();
+      for (int member = 0; member < 3; member++) {
+        assertThat(cluster.read(member)).isEqualTo(expected);
+      }
+    }
+  }
+
+  static Status.Code failure(CompletableFuture<?> call) {
+    return call.handle((value, e) -> e == null ? Status.Code.OK : Status.fromThrowable(e).getCode())
+        .join();
+  }
+}
