@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Where a store node stands. Counts are since the process started.
  *
  * @param notServing why the node does not serve, or null if it does
+ * @param notFollowing on a replica, why it is not following its primary, or null if it is
  * @param durableOffset the end of the log; on a replica, of the primary's log as last heard
  * @param appliedOffset how much of the log the engine holds
  * @param logStartOffset the first offset that a primary's log still covers
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoreStatus(
     @Nullable String notServing,
+    @Nullable String notFollowing,
     long durableOffset,
     long appliedOffset,
     long logStartOffset,

@@ -1,0 +1,33 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.http.NodeLock;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.Backups;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.Layout;
+import java.io.IOException;
+
+/** Puts a backup in place of a stopped node's data. */
+public final class Restore {
+  private Restore() {}
+
+  /**
+   * Restores the node's newest backup. At its next start the node replays the log from there, and
+   * sweeps again whatever has been erased since.
+   *
+   * @throws IllegalStateException if the node has no backup
+   * @throws IOException if the node is running, or a file cannot be copied
+   */
+  public static BackupInfo newest(NodeConfig config) throws IOException {
+    Layout layout = Layout.of(config);
+    try (NodeLock ignored = NodeLock.acquire(config)) {
+      Backup backup =
+          new Backups(layout.backups())
+              .newest()
+              .orElseThrow(() -> new IllegalStateException(config.name() + " has no backup"));
+      new DataFolder(layout.data()).restore(backup);
+      return backup.info();
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.store.data.Backups;
+import dev.cenotaph.store.data.Duty;
+import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.Replayer;
+import dev.cenotaph.store.data.StagedUpload;
+import dev.cenotaph.store.data.Tuning;
+import dev.cenotaph.store.log.Staging;
+import dev.cenotaph.store.primary.Primary;
+import dev.cenotaph.store.replica.Replica;
+import io.grpc.BindableService;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A built-in store's node, primary or replica, without its servers. */
+public final class StoreNode implements Store, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
+  private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(250);
+  private static final Duration UPKEEP_RETRY = Duration.ofSeconds(30);
+
+  private final ThreadLoop upkeep = new ThreadLoop("upkeep");
+  private final Parts parts;
+  private final StoreSpec spec;
+  private final Staging staging;
+  private final Duty duty;
+  private @Nullable CompletableFuture<BackupInfo> nextBackup;
+
+  /** Opens the node's folders, which the caller has locked, and starts catching up. */
+  public StoreNode(NodeConfig config, Tuning tuning, Fencing.Starter fencing) throws IOException {
+    Layout layout = Layout.of(config);
+    var counts = new Replayer.Counts(new AtomicLong(), new AtomicLong());
+    parts = new Parts(config, tuning, fencing, new Backups(layout.backups()), counts, upkeep);
+    spec = parts.identity().store();
+    staging = new Staging(layout.staging());
+    parts.data().tidy();
+    duty = spec.primary() == null ? new Primary(parts) : new Replica(parts);
+    upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
+    upkeep.schedule(UPKEEP_INTERVAL, this::watch);
+  }
+
+  /** What other nodes call on this one. */
+  public List<BindableService> services() {
+    return duty.services();
+  }
+
+  @Override
+  public StoreSpec spec() {
+    return spec;
+  }
+
+  @Override
+  public void write(List<Write> writes, Outcomes outcomes) {
+    if (!writes.isEmpty()) {
+      duty.write(writes, outcomes);
+    }
+  }
+
+  @Override
+  public Upload upload() {
+    return new StagedUpload(
+        staging, spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Query<T> query) {
+    String loss = duty.loss();
+    return loss == null ? duty.session().read(query) : out(loss);
+  }
+
+  @Override
+  public CompletableFuture<Long> count(String subject) {
+    List<Target> everyRow = List.of(new Target(subject, Long.MAX_VALUE));
+    return read((engine, filter) -> engine.verifier().count(everyRow)[0]);
+  }
+
+  @Override
+  public CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+    if (spec.kind() != StoreKind.QUEUE || spec.primary() != null) {
+      return noQueue();
+    }
+    String loss = duty.loss();
+    return loss == null ? duty.session().take(max, visibility, wait) : out(loss);
+  }
+
+  @Override
+  public CompletableFuture<Void> ack(List<Long> jobIds) {
+    return spec.kind() == StoreKind.QUEUE ? duty.ack(jobIds) : noQueue();
+  }
+
+  private <T> CompletableFuture<T> noQueue() {
+    return CompletableFuture.failedFuture(
+        new IllegalArgumentException(spec.name() + " hands out no jobs"));
+  }
+
+  private static <T> CompletableFuture<T> out(String why) {
+    return CompletableFuture.failedFuture(
+        new GateClosedException(GateClosedException.Kind.QUARANTINED, why));
+  }
+
+  /** Callers share a backup that has not begun yet, so at most one is ever waiting. */
+  @Override
+  public synchronized CompletableFuture<BackupInfo> backup() {
+    if (nextBackup == null) {
+      nextBackup = CompletableFuture.supplyAsync(this::takeBackup, upkeep);
+    }
+    return nextBackup.copy();
+  }
+
+  private BackupInfo takeBackup() {
+    synchronized (this) {
+      nextBackup = null;
+    }
+    return Io.call(duty.session()::backup).info();
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptLoss() {
+    return CompletableFuture.runAsync(duty::acceptLoss, upkeep);
+  }
+
+  @Override
+  public StoreStatus status() {
+    return duty.status();
+  }
+
+  private void watch() {
+    if (duty.session().fencing().condition() == Condition.SUPERSEDED) {
+      throw new IllegalStateException("Another process has started as " + parts.config().name());
+    }
+    duty.session().checkpointIfDue();
+    upkeep.schedule(UPKEEP_INTERVAL, this::watch);
+  }
+
+  private void maintain() {
+    try {
+      parts.backups().prune();
+      duty.maintain();
+      upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
+      upkeep.schedule(UPKEEP_RETRY, this::maintain);
+    }
+  }
+
+  /** Stops with a checkpoint, so that the next start has little to replay. */
+  @Override
+  public void close() throws IOException {
+    upkeep.close();
+    duty.close();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.cenotaph.store;
+
+import com.google.common.io.Closer;
+import dev.cenotaph.http.HttpServer;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.store.api.StoreApi;
+import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.data.Tuning;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Puts a store node together with its gRPC and HTTP servers. */
+public final class StoreServer {
+  private StoreServer() {}
+
+  /** Starts listening at once. The node catches up in the background, and then is ready. */
+  public static Closeable start(Node node) throws IOException {
+    Closer closer = Closer.create();
+    try {
+      Fencing.Starter fencing =
+          engine -> Fencing.of(new LiveParticipant(node.config(), engine, node.meters()));
+      StoreNode store = closer.register(new StoreNode(node.config(), Tuning.DEFAULT, fencing));
+      StoreMeters.bind(store, node.meters());
+      StoreApi api = new StoreApi(store, node);
+      closer.register(api::close);
+      List<BindableService> services = new ArrayList<>(store.services());
+      services.add(api.service());
+      Server rpc = Servers.start(node.config(), node.grants(), services);
+      closer.register(rpc::shutdownNow);
+      HttpServer http =
+          HttpServer.start(node, () -> store.status().notServing() == null, api::routes);
+      closer.register(http::close);
+      return closer;
+    } catch (IOException | RuntimeException e) {
+      closer.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.Write;
+import dev.cenotaph.store.log.Staging;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells a client that its writes were not stored, and removes the values that they had staged. */
+public record Answers(Outcomes outcomes) {
+  public void refuse(Write write, Refused refused) {
+    discard(write);
+    outcomes.refused(write, refused);
+  }
+
+  public void turnAway(List<Write> writes, TurnedAway.Cause cause, String detail) {
+    writes.forEach(this::discard);
+    outcomes.turnedAway(writes, TurnedAway.newBuilder().setCause(cause).setDetail(detail).build());
+  }
+
+  private void discard(Write write) {
+    if (write.value() instanceof Value.InFile staged) {
+      // The caller may be the gate's loop, which must not wait for the disk.
+      CompletableFuture.runAsync(() -> Staging.discard(staged.file()));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.store.log.ChangeSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Applies synced records on the engine loop. An engine that falls behind gets larger batches, and
+ * sweeps take their turn between batches. The gate's budget bounds the queue, because a write holds
+ * its share until it is applied. One thread submits at a time.
+ */
+public final class Applier implements ChangeSink {
+  private static final int BATCH_RECORDS = 4096;
+
+  private record Pending(List<Change> changes, long through, CompletableFuture<Void> applied) {}
+
+  private final RowEngine engine;
+  private final Loop loop;
+  private final Runnable afterBatch;
+  private final Queue<Pending> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private volatile CompletableFuture<Void> newest = CompletableFuture.completedFuture(null);
+  private volatile long offset;
+
+  Applier(RowEngine engine, Loop loop, long offset, Runnable afterBatch) {
+    this.engine = engine;
+    this.loop = loop;
+    this.offset = offset;
+    this.afterBatch = afterBatch;
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(List<Change> changes, long through) {
+    var pending = new Pending(changes, through, new CompletableFuture<>());
+    newest = pending.applied();
+    queue.add(pending);
+    schedule();
+    return pending.applied();
+  }
+
+  /** Completes when all that has been submitted so far is applied. */
+  CompletableFuture<Void> caughtUp() {
+    return newest;
+  }
+
+  /** The engine holds every live record up to here. */
+  public long offset() {
+    return offset;
+  }
+
+  private void schedule() {
+    if (!queue.isEmpty() && scheduled.compareAndSet(false, true)) {
+      loop.execute(this::applyBatch);
+    }
+  }
+
+  private void applyBatch() {
+    List<Pending> batch = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    while (changes.size() < BATCH_RECORDS && !queue.isEmpty()) {
+      Pending next = queue.remove();
+      batch.add(next);
+      changes.addAll(next.changes());
+    }
+    if (!changes.isEmpty()) {
+      // A failure ends the process: the writes are acknowledged, and a restart replays them.
+      Io.run(() -> engine.apply(changes));
+    }
+    for (Pending pending : batch) {
+      offset = pending.through();
+      pending.applied().complete(null);
+    }
+    afterBatch.run();
+    scheduled.set(false);
+    schedule();
+  }
+}

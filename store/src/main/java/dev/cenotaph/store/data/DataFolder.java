@@ -1,0 +1,50 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * A node's data folder, whose contents can be replaced while no engine has them open. A crash
+ * leaves the old contents, none or the new, and a node recovers from any of those.
+ */
+public record DataFolder(Path root) {
+  /** What the engine opens. */
+  public Path current() {
+    return root.resolve("current");
+  }
+
+  public LogMarker marker() throws IOException {
+    return JournaledEngine.markerOf(current());
+  }
+
+  /** Removes what an interrupted replacement left behind. */
+  public void tidy() throws IOException {
+    Folders.retire(incoming());
+  }
+
+  /** An empty folder to fill before {@link #swapIn}. The engine may still be open. */
+  public Path prepare() throws IOException {
+    tidy();
+    DurableFiles.createFolder(incoming());
+    return incoming();
+  }
+
+  public void swapIn() throws IOException {
+    Folders.sync(incoming());
+    Folders.retire(current());
+    DurableFiles.rename(incoming(), current());
+  }
+
+  /** Copies rather than links, because only the engine knows which of its files never change. */
+  public void restore(Backup backup) throws IOException {
+    Folders.copy(backup.data(), prepare());
+    swapIn();
+  }
+
+  private Path incoming() {
+    return root.resolve("incoming");
+  }
+}

@@ -1,0 +1,35 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.StoreStatus;
+import dev.cenotaph.store.Write;
+import io.grpc.BindableService;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What differs between a primary and a replica. See {@link dev.cenotaph.store.Store}. */
+public interface Duty extends Closeable {
+  /** The newest session, which is closed while the data folder is being replaced. */
+  Session session();
+
+  /** Why the node cannot serve until an operator acts, if that is so. */
+  @Nullable String loss();
+
+  void write(List<Write> writes, Outcomes outcomes);
+
+  CompletableFuture<Void> ack(List<Long> jobIds);
+
+  /** On the upkeep thread. */
+  void acceptLoss();
+
+  /** Called often on the upkeep thread. */
+  void maintain() throws IOException;
+
+  StoreStatus status();
+
+  /** What other nodes call. */
+  List<BindableService> services();
+}

@@ -1,0 +1,55 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Gate;
+import dev.cenotaph.participant.LiveParticipant;
+
+/** What a store needs of its participant. */
+public interface Fencing extends AutoCloseable {
+  /** Starts a new incarnation around an engine. */
+  interface Starter {
+    Fencing start(LiveParticipant.Store store);
+  }
+
+  Gate gate();
+
+  Condition condition();
+
+  /** Counts the node's starts as the authority saw them; 0 until it has answered. */
+  long incarnation();
+
+  /** Lets the node serve. Until then only replays pass the gate. */
+  void open();
+
+  @Override
+  void close();
+
+  static Fencing of(LiveParticipant live) {
+    return new Fencing() {
+      @Override
+      public Gate gate() {
+        return live.participant().gate();
+      }
+
+      @Override
+      public Condition condition() {
+        return live.participant().condition();
+      }
+
+      @Override
+      public long incarnation() {
+        return live.participant().status().incarnation();
+      }
+
+      @Override
+      public void open() {
+        live.participant().open();
+      }
+
+      @Override
+      public void close() {
+        live.close();
+      }
+    };
+  }
+}

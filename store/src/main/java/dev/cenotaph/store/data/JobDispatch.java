@@ -1,0 +1,137 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.engines.JobQueue;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.ReadFilter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out a queue's jobs, and holds the takers that found none. Waiting takers share one passage
+ * of the gate and are served in order, so a new job does not wake thousands of them. Its state
+ * belongs to the engine loop.
+ */
+final class JobDispatch {
+  private static final int MAX_WAITING = 50_000;
+
+  /** Nothing announces that a taken job has become visible again, so waiting takers also poll. */
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  /** Runs work on the engine loop, behind the gate and after every acknowledged write. */
+  interface Gated {
+    CompletableFuture<Boolean> run(Function<ReadFilter, Boolean> work);
+  }
+
+  private record Taker(
+      int max, Duration visibility, long untilNanos, CompletableFuture<List<StoredRow>> jobs) {}
+
+  private final JobQueue queue;
+  private final Loop loop;
+  private final Gated gated;
+  private final Deque<Taker> waiting = new ArrayDeque<>();
+  private boolean ticking;
+  private boolean offering;
+  private boolean offerAgain;
+
+  JobDispatch(JobQueue queue, Loop loop, Gated gated) {
+    this.queue = queue;
+    this.loop = loop;
+    this.gated = gated;
+  }
+
+  CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+    var taker =
+        new Taker(max, visibility, loop.nanos() + wait.toNanos(), new CompletableFuture<>());
+    gated
+        .run(filter -> serve(taker, filter) || hold(taker))
+        .whenComplete(
+            (ignored, error) -> {
+              if (error != null) {
+                taker.jobs().completeExceptionally(error);
+              }
+            });
+    return taker.jobs();
+  }
+
+  /** Says that there may be new jobs. */
+  void offer() {
+    if (offering) {
+      offerAgain = true;
+    } else if (!waiting.isEmpty()) {
+      offering = true;
+      // A taker that joins meanwhile has just passed a barrier of its own.
+      gated.run(this::serveWaiting).whenCompleteAsync((served, error) -> offered(error), loop);
+    }
+  }
+
+  private boolean serveWaiting(ReadFilter filter) {
+    offerAgain = false;
+    while (!waiting.isEmpty() && serve(waiting.element(), filter)) {
+      waiting.remove();
+    }
+    return true;
+  }
+
+  private void offered(@Nullable Throwable error) {
+    offering = false;
+    while (error != null && !waiting.isEmpty()) {
+      waiting.remove().jobs().completeExceptionally(error);
+    }
+    if (offerAgain) {
+      offer();
+    }
+  }
+
+  /** Returns whether the taker needs nothing more. */
+  private boolean serve(Taker taker, ReadFilter filter) {
+    if (!taker.jobs().isDone()) {
+      List<StoredRow> jobs = Io.call(() -> queue.take(taker.max(), taker.visibility(), filter));
+      if (!jobs.isEmpty()) {
+        taker.jobs().complete(jobs);
+      }
+    }
+    return taker.jobs().isDone();
+  }
+
+  private boolean hold(Taker taker) {
+    if (waiting.size() >= MAX_WAITING) {
+      throw new GateClosedException(
+          GateClosedException.Kind.OVERLOADED, "Too many takers are waiting for jobs");
+    }
+    if (!expire(taker, loop.nanos())) {
+      waiting.add(taker);
+      keepTicking();
+    }
+    return true;
+  }
+
+  private static boolean expire(Taker taker, long nowNanos) {
+    if (nowNanos - taker.untilNanos() >= 0) {
+      taker.jobs().complete(List.of());
+    }
+    return taker.jobs().isDone();
+  }
+
+  private void keepTicking() {
+    if (!ticking && !waiting.isEmpty()) {
+      ticking = true;
+      loop.schedule(TICK, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    long nowNanos = loop.nanos();
+    waiting.removeIf(taker -> expire(taker, nowNanos));
+    offer();
+    keepTicking();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.cenotaph.store.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.protocol.config.NodeConfig;
+import java.nio.file.Path;
+
+/** Where a store node keeps things. Only {@code data} is replaced by a restore. */
+public record Layout(Path data, Path log, Path backups, Path auditSpool) {
+  public static Layout of(NodeConfig config) {
+    NodeConfig.Folders folders = config.folders();
+    if (folders == null) {
+      throw new IllegalArgumentException(config.name() + " is not a store node");
+    }
+    Path data = Path.of(config.self().dataDir());
+    var layout =
+        new Layout(
+            data,
+            Path.of(folders.log()),
+            Path.of(folders.backups()),
+            Path.of(folders.auditSpool()));
+    for (Path other : new Path[] {layout.log, layout.backups, layout.auditSpool}) {
+      checkArgument(!other.startsWith(data), "%s must lie outside the data folder %s", other, data);
+    }
+    return layout;
+  }
+
+  /** A primary's write log. */
+  public Path writes() {
+    return log.resolve("writes");
+  }
+
+  /** Uploads on their way into the log, which must be on the same file system. */
+  public Path staging() {
+    return log.resolve("staging");
+  }
+
+  /** The node's copy of the fence log. It is kept from restores, so no tombstone is forgotten. */
+  public Path fences() {
+    return log.resolve("fences");
+  }
+}

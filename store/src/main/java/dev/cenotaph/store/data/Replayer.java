@@ -1,0 +1,119 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.Gate;
+import dev.cenotaph.store.log.ChangeSink;
+import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.Records;
+import dev.cenotaph.store.log.ValueFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Takes log frames through the gate into the engine, for a primary that rolls forward and for a
+ * replica that follows. One thread feeds it.
+ */
+public final class Replayer {
+  private static final int IN_FLIGHT_BYTES = 32 << 20;
+  private static final int RECORD_OVERHEAD_BYTES = 256;
+
+  /** How many records the gate has let through on replay, and how many it has refused. */
+  public record Counts(AtomicLong replayed, AtomicLong refused) {}
+
+  private final Gate gate;
+  private final ChangeSink sink;
+  private final Counts counts;
+  private final Semaphore room = new Semaphore(IN_FLIGHT_BYTES);
+  private volatile boolean cancelled;
+  private long offset;
+  private CompletableFuture<Void> newest = CompletableFuture.completedFuture(null);
+
+  Replayer(Gate gate, ChangeSink sink, Counts counts, long offset) {
+    this.gate = gate;
+    this.sink = sink;
+    this.counts = counts;
+    this.offset = offset;
+  }
+
+  /** The end of the last frame submitted. */
+  public long offset() {
+    return offset;
+  }
+
+  /** Completes when every frame submitted so far is applied. */
+  public CompletableFuture<Void> applied() {
+    return newest;
+  }
+
+  /**
+   * Submits the frames that come next, or none of them if one cannot be decoded. It blocks while
+   * too much is in flight, and throws {@link CancellationException} once cancelled.
+   */
+  public void replay(List<Frame> frames, ValueFiles files) throws IOException {
+    if (frames.get(0).after() != offset) {
+      throw new IOException(
+          "Expected the records after " + offset + ", not " + frames.get(0).after());
+    }
+    List<Change> changes = new ArrayList<>();
+    for (Frame frame : frames) {
+      Records.decode(frame, files, changes);
+    }
+    List<Claim> claims = new ArrayList<>(changes.size());
+    long bytes = 0;
+    for (Change change : changes) {
+      if (change instanceof Claim claim) {
+        claims.add(claim);
+      }
+      Value value = change instanceof Change.Put put ? put.value() : Value.EMPTY;
+      bytes += RECORD_OVERHEAD_BYTES + value.size();
+    }
+    int share = (int) Math.min(bytes, IN_FLIGHT_BYTES);
+    room.acquireUninterruptibly(share);
+    if (cancelled) {
+      room.release(share);
+      throw new CancellationException();
+    }
+    long through = frames.get(frames.size() - 1).last();
+    long fencePosition = frames.stream().mapToLong(Frame::fencePosition).max().orElseThrow();
+    offset = through;
+    newest =
+        gate.replay(
+            claims,
+            fencePosition,
+            live -> {
+              int refused = claims.size() - live.size();
+              counts.refused().addAndGet(refused);
+              counts.replayed().addAndGet(changes.size() - refused);
+              return sink.apply(refused == 0 ? changes : without(changes, live), through);
+            });
+    newest.thenRun(() -> room.release(share));
+  }
+
+  /** Drops the writes that are not among the live ones. An ack adds no row, so it always stays. */
+  private static List<Change> without(List<Change> changes, List<Claim> live) {
+    List<Change> kept = new ArrayList<>();
+    int next = 0;
+    for (Change change : changes) {
+      if (!(change instanceof Claim)) {
+        kept.add(change);
+      } else if (next < live.size() && ((Change) live.get(next)).offset() == change.offset()) {
+        kept.add(change);
+        next++;
+      }
+    }
+    return kept;
+  }
+
+  /** Frees the feeding thread, if it is blocked. Any thread may call. */
+  public void cancel() {
+    cancelled = true;
+    room.release(IN_FLIGHT_BYTES);
+  }
+}

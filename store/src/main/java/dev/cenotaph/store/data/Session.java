@@ -1,0 +1,205 @@
+package dev.cenotaph.store.data;
+
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.JobQueue;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.store.Store;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One opening of the data folder: its engine, and the incarnation that answers for it. Replacing
+ * the data takes a new session, because the authority must hear that its progress was rewound.
+ */
+public final class Session implements Closeable {
+  private static final long JOURNAL_BYTES = 32 << 20;
+  private static final int READERS = Math.min(8, 2 * Runtime.getRuntime().availableProcessors());
+
+  private final Parts parts;
+  private final JournaledEngine engine;
+  private final ThreadLoop engineLoop = new ThreadLoop("engine");
+  private final ExecutorService readers =
+      Executors.newFixedThreadPool(
+          READERS, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("read-%d").build());
+  private final Map<Long, CompletableFuture<?>> reading = new ConcurrentHashMap<>();
+  private final AtomicLong readCount = new AtomicLong();
+  private final @Nullable JobDispatch jobs;
+  private final Applier applier;
+  private final Fencing fencing;
+  private final Replayer replayer;
+  private volatile long epochId;
+  private volatile boolean opened;
+  private volatile boolean closed;
+  private volatile long checkpointNanos = System.nanoTime();
+
+  public Session(Parts parts) throws IOException {
+    this.parts = parts;
+    engine = parts.openEngine();
+    RowEngine rows = engine.rows();
+    LogMarker marker = engine.marker();
+    epochId = marker.logId();
+    jobs =
+        rows instanceof JobQueue queue
+            ? new JobDispatch(queue, engineLoop, work -> gated(work, engineLoop))
+            : null;
+    applier = new Applier(rows, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
+    Layout layout = parts.layout();
+    fencing =
+        parts
+            .fencing()
+            .start(
+                new LiveParticipant.Store(
+                    engine, rows.verifier(), engineLoop, layout.fences(), layout.auditSpool()));
+    replayer = new Replayer(fencing.gate(), applier, parts.counts(), marker.offset());
+  }
+
+  public Fencing fencing() {
+    return fencing;
+  }
+
+  public Applier applier() {
+    return applier;
+  }
+
+  public Replayer replayer() {
+    return replayer;
+  }
+
+  /** Says that the data has caught up, so that the node may serve. */
+  public void open() {
+    opened = true;
+    fencing.open();
+  }
+
+  public boolean opened() {
+    return opened;
+  }
+
+  /** Why the gate is shut, or null if the node serves. */
+  public @Nullable String notServing() {
+    if (closed) {
+      return "It is replacing its data";
+    }
+    Condition condition = fencing.condition();
+    return switch (condition) {
+      case SERVING -> null;
+      case STARTING -> opened ? "It is waiting for the authority" : "Its data is catching up";
+      default -> "It is " + Ascii.toLowerCase(condition.name());
+    };
+  }
+
+  public <T> CompletableFuture<T> read(Store.Query<T> query) {
+    return gated(filter -> Io.call(() -> query.run(engine.rows(), filter)), readers);
+  }
+
+  public CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+    return jobs == null
+        ? CompletableFuture.failedFuture(new IllegalArgumentException("This store is no queue"))
+        : jobs.take(max, visibility, wait);
+  }
+
+  private <T> CompletableFuture<T> gated(Function<ReadFilter, T> work, Executor on) {
+    CompletableFuture<T> result =
+        fencing
+            .gate()
+            .read(filter -> applier.caughtUp().thenApplyAsync(ready -> work.apply(filter), on));
+    long id = readCount.incrementAndGet();
+    reading.put(id, result);
+    result.whenComplete((value, error) -> reading.remove(id));
+    if (closed) {
+      abandon(result);
+    }
+    return result;
+  }
+
+  private static void abandon(CompletableFuture<?> read) {
+    read.completeExceptionally(
+        new GateClosedException(
+            GateClosedException.Kind.QUARANTINED, "The node is closing its data"));
+  }
+
+  public long epochId() {
+    return epochId;
+  }
+
+  /** Records, before any of its records is applied, that the data now follows this epoch. */
+  public synchronized void follow(long nextEpochId) {
+    if (nextEpochId != epochId) {
+      epochId = nextEpochId;
+      checkpoint();
+    }
+  }
+
+  /** How far the data would reach after a crash. */
+  public long checkpointOffset() {
+    return engine.marker().offset();
+  }
+
+  /** Takes a checkpoint if a restart would otherwise have much to redo. */
+  public void checkpointIfDue() {
+    Tuning tuning = parts.tuning();
+    long records = applier.offset() - checkpointOffset();
+    boolean old = System.nanoTime() - checkpointNanos >= tuning.checkpointInterval().toNanos();
+    if (records >= tuning.checkpointRecords()
+        || engine.journalBytes() >= JOURNAL_BYTES
+        || (old && records > 0)) {
+      checkpoint();
+    }
+  }
+
+  public synchronized void checkpoint() {
+    try {
+      engine.checkpoint(new LogMarker(epochId, applier.offset()));
+      checkpointNanos = System.nanoTime();
+    } catch (IOException e) {
+      Fatal.halt("Cannot take a checkpoint", e);
+    }
+  }
+
+  /** On the upkeep thread. Data that has not caught up must not displace a good backup. */
+  public Backup backup() throws IOException {
+    if (!opened) {
+      throw new GateClosedException(
+          GateClosedException.Kind.QUARANTINED, "The node's data has not caught up");
+    }
+    // A backup holds every write that was acknowledged before it was asked for.
+    applier.caughtUp().join();
+    return parts.backups().take(engine, new LogMarker(epochId, applier.offset()));
+  }
+
+  /** Whatever feeds the replayer must have stopped. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    fencing.close();
+    engineLoop.close();
+    readers.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(readers);
+    reading.values().forEach(Session::abandon);
+    checkpoint();
+    engine.close();
+  }
+}

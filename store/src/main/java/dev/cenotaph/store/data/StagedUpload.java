@@ -1,0 +1,65 @@
+package dev.cenotaph.store.data;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.store.Upload;
+import dev.cenotaph.store.log.Staging;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers a value in memory while it fits in a log frame, and in a side file after that. */
+public final class StagedUpload implements Upload {
+  private final long limitBytes;
+  private final Path path;
+  private ByteString small = ByteString.EMPTY;
+  private @Nullable CheckedOutputStream file;
+  private long size;
+
+  public StagedUpload(Staging staging, long limitBytes) {
+    this.limitBytes = limitBytes;
+    path = staging.newPath();
+  }
+
+  @Override
+  public boolean append(ByteString piece) throws IOException {
+    if (size + piece.size() > limitBytes) {
+      return false;
+    }
+    size += piece.size();
+    small = small.concat(piece);
+    if (size > Limits.VALUE_BYTES) {
+      if (file == null) {
+        file = new CheckedOutputStream(Files.newOutputStream(path), new CRC32C());
+      }
+      small.writeTo(file);
+      small = ByteString.EMPTY;
+    }
+    return true;
+  }
+
+  @Override
+  public Value finish() throws IOException {
+    if (file == null) {
+      return new Value.InMemory(small);
+    }
+    file.close();
+    Value value = Staging.seal(path, (int) file.getChecksum().getValue());
+    file = null;
+    return value;
+  }
+
+  @Override
+  public void close() {
+    if (file != null) {
+      Io.run(file::close);
+      file = null;
+      Staging.discard(path);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.cenotaph.store.data;
+
+import java.time.Duration;
+
+/**
+ * Trades disk against restart time. None of it affects safety.
+ *
+ * @param backupAfterBytes the least growth of its log at which a primary backs itself up
+ * @param keepLogBytes how much log is kept for slow replicas even when backups cover it
+ * @param checkpointRecords how many applied records bring a checkpoint forward
+ */
+public record Tuning(
+    long segmentBytes,
+    long backupAfterBytes,
+    long keepLogBytes,
+    Duration checkpointInterval,
+    long checkpointRecords) {
+  public static final Tuning DEFAULT =
+      new Tuning(32L << 20, 256L << 20, 128L << 20, Duration.ofSeconds(30), 1_000_000);
+}

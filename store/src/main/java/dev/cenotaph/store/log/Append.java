@@ -1,0 +1,23 @@
+package dev.cenotaph.store.log;
+
+import dev.cenotaph.engines.Change;
+import java.util.concurrent.CompletableFuture;
+
+/** Records on their way into the log. Its methods run on the log's thread, and must not block. */
+public interface Append {
+  /** How many records there are; at least one. */
+  int size();
+
+  /** The fence position at which they were admitted, or 0 if they did not need the gate. */
+  long fencePosition();
+
+  /** One of the records, at the offset that the log has given it. */
+  Change record(int index, long offset);
+
+  /**
+   * Reports that the records are durable.
+   *
+   * @param applied completes once the engine holds them
+   */
+  void synced(CompletableFuture<Void> applied);
+}

@@ -1,0 +1,92 @@
+package dev.cenotaph.store.log;
+
+import dev.cenotaph.core.ThreadLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts frames at the end of the log. The next segment is prepared on another thread, and until it
+ * is ready the current one simply grows, so a write never waits for it. Segments start small and
+ * double, which keeps an idle store small.
+ */
+final class Appender implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
+  private static final long FIRST_SEGMENT_BYTES = 1 << 20;
+  private static final Duration RETRY = Duration.ofSeconds(10);
+
+  private final Segments segments;
+  private final long maxSegmentBytes;
+  private final ThreadLoop preparer = new ThreadLoop("log-prepare");
+  private final AtomicReference<@Nullable SegmentFile> spare = new AtomicReference<>();
+  private SegmentFile file;
+  private long sequence;
+  private long position;
+  private long preparedBytes;
+  private long offset;
+
+  Appender(Segments segments, Segments.Tail tail, long maxSegmentBytes) throws IOException {
+    this.segments = segments;
+    this.maxSegmentBytes = maxSegmentBytes;
+    file = segments.cutAt(tail);
+    sequence = tail.sequence();
+    position = tail.position();
+    offset = tail.offset();
+    prepare(sequence + 1, Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes));
+  }
+
+  /** Writes and syncs a frame whose records start after room for a header in {@code buffer}. */
+  void append(byte[] buffer, int length, long last, long fencePosition) throws IOException {
+    if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes) {
+      roll();
+    }
+    int crc = SegmentFile.crc(ByteBuffer.wrap(buffer, SegmentFile.FRAME_HEADER_BYTES, length));
+    var header = new SegmentFile.Header(position, length, offset, last, fencePosition, crc);
+    file.writeFrame(buffer, header);
+    file.sync();
+    if (position == SegmentFile.FIRST_FRAME) {
+      segments.add(offset, sequence);
+    }
+    position = header.end();
+    offset = last;
+  }
+
+  private void roll() throws IOException {
+    // Only the last segments may be without a frame.
+    SegmentFile next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
+    if (next != null) {
+      file.close();
+      file = next;
+      sequence++;
+      position = SegmentFile.FIRST_FRAME;
+      preparedBytes = next.size();
+      prepare(sequence + 1, Math.min(2 * preparedBytes, maxSegmentBytes));
+    }
+  }
+
+  private void prepare(long nextSequence, long bytes) {
+    preparer.execute(
+        () -> {
+          try {
+            spare.set(segments.create(nextSequence, bytes));
+          } catch (IOException e) {
+            LOG.warn("Cannot prepare the next log segment: {}", e.toString());
+            preparer.schedule(RETRY, () -> prepare(nextSequence, bytes));
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    preparer.close();
+    SegmentFile unused = spare.get();
+    try (unused) {
+      file.close();
+    }
+  }
+}

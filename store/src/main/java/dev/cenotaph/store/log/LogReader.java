@@ -1,0 +1,95 @@
+package dev.cenotaph.store.log;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a log's synced frames in order, while it is being written. For one thread. */
+public final class LogReader implements Closeable {
+  private static final int BATCH_BYTES = 512 << 10;
+
+  private final Segments segments;
+  private final LongSupplier durableOffset;
+  private long after;
+  private long end;
+  private @Nullable SegmentFile file;
+  private long sequence;
+  private long position;
+
+  LogReader(Segments segments, LongSupplier durableOffset, long after) {
+    this.segments = segments;
+    this.durableOffset = durableOffset;
+    this.after = after;
+  }
+
+  /**
+   * The next half megabyte or so of frames; none at the end of the log. Every sound frame before a
+   * damaged one is returned before the damage is reported.
+   */
+  public List<Frame> read() throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    end = durableOffset.getAsLong();
+    try {
+      for (int bytes = 0; after < end && bytes < BATCH_BYTES; ) {
+        Frame frame = next();
+        frames.add(frame);
+        bytes += SegmentFile.FRAME_HEADER_BYTES + frame.records().size();
+      }
+    } catch (LogDamagedException e) {
+      if (frames.isEmpty()) {
+        throw e;
+      }
+    }
+    return frames;
+  }
+
+  /** Whether the last {@link #read} stopped short of the end that it saw. */
+  public boolean behind() {
+    return after < end;
+  }
+
+  private Frame next() throws IOException {
+    SegmentFile segment = segment();
+    SegmentFile.Header header = segment.header(position);
+    while (header != null && header.last() <= after) {
+      position = header.end();
+      header = segment.header(position);
+    }
+    Frame frame = header == null || header.after() != after ? null : segment.frame(header);
+    if (header == null || frame == null) {
+      throw segment.damagedAt(position);
+    }
+    position = header.end();
+    after = header.last();
+    return frame;
+  }
+
+  private SegmentFile segment() throws IOException {
+    long needed = segments.holding(after);
+    if (file == null || needed != sequence) {
+      close();
+      try {
+        file = segments.open(needed);
+      } catch (NoSuchFileException e) {
+        throw after < segments.start()
+            ? new LogTrimmedException(after)
+            : new LogDamagedException(e.getFile() + " is missing");
+      }
+      sequence = needed;
+      position = SegmentFile.FIRST_FRAME;
+    }
+    return file;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.cenotaph.store.log;
+
+import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** Which segment file holds which offsets. Thread-safe. */
+final class Segments {
+  /**
+   * Where the sound frames end.
+   *
+   * @param damage null if nothing but a torn write lies beyond
+   */
+  record Tail(long sequence, long position, long offset, @Nullable LogDamagedException damage) {}
+
+  private final Path folder;
+  private final long logId;
+
+  /** Each segment's sequence number, by the offset that its first frame comes after. */
+  private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
+
+  Segments(Path folder, long logId) {
+    this.folder = folder;
+    this.logId = logId;
+  }
+
+  /**
+   * Indexes the files and checks every frame of the last one in use. It changes nothing.
+   *
+   * @param base where the log starts if it has no frame yet
+   */
+  Tail load(long base) throws IOException {
+    List<Long> found = onDisk();
+    if (found.isEmpty() || found.get(found.size() - 1) - found.get(0) != found.size() - 1) {
+      throw new LogDamagedException(folder + " is missing a segment file");
+    }
+    Tail tail = null;
+    for (int i = found.size() - 1; i >= 0; i--) {
+      long sequence = found.get(i);
+      try (SegmentFile file = open(sequence)) {
+        SegmentFile.Header first = file.header(SegmentFile.FIRST_FRAME);
+        if (first != null) {
+          add(first.after(), sequence);
+          tail = tail == null ? scan(file, sequence, first.after()) : tail;
+        } else if (tail == null && file.hasFrameBeyond(SegmentFile.FIRST_FRAME)) {
+          throw file.damagedAt(SegmentFile.FIRST_FRAME);
+        }
+      }
+    }
+    if (tail != null) {
+      return tail;
+    }
+    if (found.get(0) != 1) {
+      throw new LogDamagedException(folder + " is missing a segment file");
+    }
+    add(base, 1);
+    return new Tail(1, SegmentFile.FIRST_FRAME, base, null);
+  }
+
+  private static Tail scan(SegmentFile file, long sequence, long after) throws IOException {
+    long position = SegmentFile.FIRST_FRAME;
+    long offset = after;
+    SegmentFile.Header header = file.header(position);
+    while (header != null && header.after() == offset && file.frame(header) != null) {
+      position = header.end();
+      offset = header.last();
+      header = file.header(position);
+    }
+    // A frame is synced before the next is written, so a later one proves that this was no tear.
+    return new Tail(
+        sequence,
+        position,
+        offset,
+        file.hasFrameBeyond(position) ? file.damagedAt(position) : null);
+  }
+
+  /** Removes whatever follows the tail, and syncs what a killed process may have left unsynced. */
+  SegmentFile cutAt(Tail tail) throws IOException {
+    List<Long> found = onDisk();
+    for (long sequence = found.get(found.size() - 1); sequence > tail.sequence(); sequence--) {
+      delete(sequence);
+    }
+    SegmentFile file = open(tail.sequence());
+    file.truncate(tail.position());
+    file.sync();
+    return file;
+  }
+
+  SegmentFile create(long sequence, long bytes) throws IOException {
+    SegmentFile.create(folder, logId, sequence, bytes);
+    return open(sequence);
+  }
+
+  SegmentFile open(long sequence) throws IOException {
+    return SegmentFile.open(folder, logId, sequence);
+  }
+
+  void add(long after, long sequence) {
+    sequences.put(after, sequence);
+  }
+
+  /** The offset that the oldest record comes after. */
+  long start() {
+    return sequences.firstKey();
+  }
+
+  /** The segment that holds the record after this offset. */
+  long holding(long after) throws LogTrimmedException {
+    Map.Entry<Long, Long> entry = sequences.floorEntry(after);
+    if (entry == null) {
+      throw new LogTrimmedException(after);
+    }
+    return entry.getValue();
+  }
+
+  /** The size of the segments that lie wholly past this offset. */
+  long bytesAfter(long offset) throws IOException {
+    long bytes = 0;
+    for (long sequence : sequences.tailMap(offset, true).values()) {
+      bytes += Files.size(SegmentFile.path(folder, sequence));
+    }
+    return bytes;
+  }
+
+  /** Where the second segment starts, or the highest offset there can be if there is only one. */
+  long secondStart() {
+    Long second = sequences.higherKey(start());
+    return second == null ? Long.MAX_VALUE : second;
+  }
+
+  /** Drops the oldest segment, and any before it whose first frame is unreadable. */
+  void dropOldest() throws IOException {
+    long oldest = sequences.pollFirstEntry().getValue();
+    for (long sequence : onDisk()) {
+      if (sequence <= oldest) {
+        delete(sequence);
+      }
+    }
+  }
+
+  /** One at a time and durably, so that a crash leaves no gap in the sequence. */
+  private void delete(long sequence) throws IOException {
+    Files.delete(SegmentFile.path(folder, sequence));
+    DurableFiles.sync(folder);
+  }
+
+  private List<Long> onDisk() throws IOException {
+    return MoreFiles.listFiles(folder).stream()
+        .filter(file -> file.getFileName().toString().matches("\\d{16}\\.log"))
+        .map(file -> Long.parseLong(MoreFiles.getNameWithoutExtension(file)))
+        .sorted()
+        .toList();
+  }
+}

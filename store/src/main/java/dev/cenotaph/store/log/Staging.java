@@ -1,0 +1,48 @@
+package dev.cenotaph.store.log;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.UUID;
+import org.slf4j.LoggerFactory;
+
+/** Large values that the gate has yet to admit. A sealed one's name ends in its CRC-32C. */
+public final class Staging {
+  private final Path folder;
+
+  /** Opens the folder, and removes what an earlier process left there. */
+  public Staging(Path folder) throws IOException {
+    this.folder = folder;
+    DurableFiles.createFolder(folder);
+    MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  public Path newPath() {
+    return folder.resolve(UUID.randomUUID().toString());
+  }
+
+  /** Syncs a finished value, so that a log record may take it over. */
+  public static Value.InFile seal(Path file, int crc) throws IOException {
+    DurableFiles.sync(file);
+    Path sealed = file.resolveSibling(file.getFileName() + "." + HexFormat.of().toHexDigits(crc));
+    return new Value.InFile(Files.move(file, sealed), Files.size(sealed));
+  }
+
+  static int crcOf(Value.InFile sealed) {
+    return HexFormat.fromHexDigits(MoreFiles.getFileExtension(sealed.file()));
+  }
+
+  /** Removes a value. Should that fail, the next start removes it. */
+  public static void discard(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Staging.class).warn("Cannot remove a staged value", e);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.cenotaph.store.log;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.LogMarker;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One log folder. It can be read once it is open, and written once it has {@link #begin begun}. */
+public final class WriteLog implements Closeable {
+  /** How a data folder or backup stands to this log. */
+  public enum Fit {
+    /** The log holds everything that follows it. */
+    FOLLOWS,
+    /** It ends before the log starts. */
+    TOO_OLD,
+    /** It holds records that this log does not: it is ahead, or from another history. */
+    DIVERGED
+  }
+
+  private final Path folder;
+  private final Segments segments;
+  private final Segments.Tail tail;
+  private final ValueFiles files;
+  private volatile History history;
+  private volatile @Nullable GroupCommit writer;
+
+  /** Opens a log, changing none of its records. */
+  public WriteLog(Path folder) throws IOException {
+    this.folder = folder;
+    if (!Files.exists(folder.resolve(History.FILE))) {
+      throw new LogDamagedException(folder.resolve(History.FILE) + " is missing");
+    }
+    history = History.read(folder);
+    segments = new Segments(folder, history.logId());
+    tail = segments.load(history.epochs().get(0).after());
+    files = new ValueFiles(folder.resolve("values"));
+  }
+
+  /** The marker of a history that starts after this offset. */
+  public static LogMarker newHistory(long after) {
+    return new LogMarker(new SecureRandom().nextLong() | 1, after);
+  }
+
+  /** Creates an empty log that continues from a {@link #newHistory}, in a folder not yet there. */
+  public static void create(Path folder, LogMarker start) throws IOException {
+    Path draft = folder.resolveSibling(folder.getFileName() + ".new");
+    DurableFiles.createFolder(draft);
+    var first = new History.Epoch(start.logId(), start.offset());
+    var history = new History(History.FORMAT, new SecureRandom().nextLong(), List.of(first));
+    SegmentFile.create(draft, history.logId(), 1, SegmentFile.FIRST_FRAME);
+    history.write(draft);
+    DurableFiles.rename(draft, folder);
+  }
+
+  /** Fails if synced records are missing from the end. Those before them can still be read. */
+  public void checkTail() throws LogDamagedException {
+    if (tail.damage() != null) {
+      throw tail.damage();
+    }
+    if (tail.offset() < history.newest().after()) {
+      throw new LogDamagedException(
+          "%s ends at offset %d, but once reached %d"
+              .formatted(folder, tail.offset(), history.newest().after()));
+    }
+  }
+
+  /** Cuts off a torn write, starts a new epoch, and hands all later records to the sink. */
+  public void begin(ChangeSink sink, long maxSegmentBytes) throws IOException {
+    checkTail();
+    var appender = new Appender(segments, tail, maxSegmentBytes);
+    files.deleteAfter(tail.offset());
+    var epoch = new History.Epoch(newHistory(tail.offset()).logId(), tail.offset());
+    History next = history.then(epoch, segments.start());
+    next.write(folder);
+    history = next;
+    writer = new GroupCommit(appender, tail.offset(), files, sink);
+  }
+
+  /** Queues records, in the order of the calls. The caller bounds how many it has waiting. */
+  public void append(Append append) {
+    Objects.requireNonNull(writer, "the log has not begun").submit(append);
+  }
+
+  /** The id that a data folder records as it applies this log. */
+  public long epochId() {
+    return history.newest().id();
+  }
+
+  /** How many times the log has begun, for as long as no segment has been dropped. */
+  public int starts() {
+    return history.epochs().size() - 1;
+  }
+
+  public long durableOffset() {
+    GroupCommit current = writer;
+    return current == null ? tail.offset() : current.durableOffset();
+  }
+
+  /** The offset that the oldest record comes after. */
+  public long startOffset() {
+    return segments.start();
+  }
+
+  public Fit fit(LogMarker marker) {
+    if (marker.offset() < startOffset()) {
+      return Fit.TOO_OLD;
+    }
+    return history.includes(marker, durableOffset()) ? Fit.FOLLOWS : Fit.DIVERGED;
+  }
+
+  /** Reads from the end of a frame, which is where every marker lies. */
+  public LogReader readAfter(long offset) {
+    return new LogReader(segments, this::durableOffset, offset);
+  }
+
+  public ValueFiles valueFiles() {
+    return files;
+  }
+
+  /** The disk that the records past this offset take, to within a segment. */
+  public long bytesAfter(long offset) throws IOException {
+    return segments.bytesAfter(offset) + files.bytesAfter(offset);
+  }
+
+  /**
+   * Drops whole segments that end at or before this offset, as long as {@code keepBytes} of newer
+   * ones are left. One thread calls this and {@link #bytesAfter}.
+   */
+  public void dropThrough(long offset, long keepBytes) throws IOException {
+    while (segments.secondStart() <= offset && bytesAfter(segments.secondStart()) >= keepBytes) {
+      segments.dropOldest();
+    }
+    files.deleteThrough(startOffset());
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+}

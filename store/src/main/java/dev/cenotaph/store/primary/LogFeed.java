@@ -1,0 +1,80 @@
+package dev.cenotaph.store.primary;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.LogReader;
+import dev.cenotaph.store.log.LogTrimmedException;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.v1.LogFrame;
+import dev.cenotaph.store.v1.LogPiece;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one replica the log, as it lies in the files. It polls, so the write path does nothing for
+ * replicas, and a slow one holds no memory here.
+ */
+record LogFeed(Term term, WriteLog log, Outbound<LogPiece> out) {
+  private static final Duration POLL = Duration.ofMillis(10);
+  private static final int POLLS_PER_HEARTBEAT = 50;
+
+  void run(LogMarker from) throws IOException {
+    switch (log.fit(from)) {
+      case TOO_OLD -> throw reseed("The log starts after offset " + log.startOffset());
+      case DIVERGED ->
+          throw Status.FAILED_PRECONDITION
+              .withDescription(
+                  "The replica holds records that its primary's log does not. Put the primary's"
+                      + " own log back, or empty the replica's data folder")
+              .asRuntimeException();
+      case FOLLOWS -> {}
+    }
+    try (LogReader reader = log.readAfter(from.offset())) {
+      for (int idlePolls = 0; term.soundLog() != null; ) {
+        List<Frame> frames = reader.read();
+        if (!frames.isEmpty() || idlePolls++ % POLLS_PER_HEARTBEAT == 0) {
+          send(frames);
+        }
+        if (!reader.behind()) {
+          Uninterruptibles.sleepUninterruptibly(POLL);
+        }
+      }
+    } catch (LogTrimmedException e) {
+      throw reseed(String.valueOf(e.getMessage()));
+    } catch (LogDamagedException e) {
+      LoggerFactory.getLogger(LogFeed.class).error("{}. Take a backup now.", e.getMessage());
+      throw reseed("The primary's log is damaged");
+    }
+  }
+
+  private void send(List<Frame> frames) throws IOException {
+    LogPiece.Builder message = piece();
+    for (Frame frame : frames) {
+      for (long offset : log.valueFiles().offsetsIn(frame)) {
+        out.sendFile(
+            log.valueFiles().path(offset),
+            bytes -> piece().setValueOffset(offset).setValue(bytes).build());
+      }
+      message.addFrames(
+          LogFrame.newBuilder()
+              .setAfter(frame.after())
+              .setLast(frame.last())
+              .setFencePosition(frame.fencePosition())
+              .setRecords(frame.records()));
+    }
+    out.send(message.build());
+  }
+
+  private LogPiece.Builder piece() {
+    return LogPiece.newBuilder().setEpochId(log.epochId()).setDurableOffset(log.durableOffset());
+  }
+
+  private static RuntimeException reseed(String why) {
+    return Status.OUT_OF_RANGE.withDescription(why).asRuntimeException();
+  }
+}

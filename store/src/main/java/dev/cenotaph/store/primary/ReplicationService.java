@@ -1,0 +1,129 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.Folders;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.v1.LogPiece;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Serves a primary's log and backups to its replicas, on a thread for each call. */
+final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
+  private static final int MAX_CALLS = 64;
+
+  private final Parts parts;
+  private final Supplier<Term> terms;
+  private final Semaphore calls = new Semaphore(MAX_CALLS);
+
+  private interface Sender<T> {
+    void send(Term term, WriteLog log, Outbound<T> out) throws IOException;
+  }
+
+  ReplicationService(Parts parts, Supplier<Term> terms) {
+    this.parts = parts;
+    this.terms = terms;
+  }
+
+  @Override
+  public void follow(Position from, StreamObserver<LogPiece> stream) {
+    var marker = new LogMarker(from.getEpochId(), from.getOffset());
+    serve(stream, (term, log, out) -> new LogFeed(term, log, out).run(marker));
+  }
+
+  @Override
+  public void seed(Position from, StreamObserver<BackupPiece> stream) {
+    serve(
+        stream,
+        (term, log, out) -> {
+          boolean usable =
+              parts
+                  .backups()
+                  .newest()
+                  .map(Backup::marker)
+                  .filter(at -> at.offset() > from.getOffset())
+                  .filter(at -> log.fit(at) == WriteLog.Fit.FOLLOWS)
+                  .isPresent();
+          if (!usable) {
+            CompletableFuture.supplyAsync(() -> Io.call(term.session()::backup), parts.upkeep())
+                .join();
+          }
+          Backup backup = parts.backups().pinNewest().orElseThrow();
+          try {
+            sendFolder(backup.data(), out);
+          } finally {
+            parts.backups().unpin(backup);
+          }
+        });
+  }
+
+  private static void sendFolder(Path root, Outbound<BackupPiece> out) throws IOException {
+    for (Path path : Folders.walk(root)) {
+      var piece = BackupPiece.newBuilder().setPath(root.relativize(path).toString());
+      if (Files.isDirectory(path)) {
+        out.send(piece.setFolder(true).build());
+      } else {
+        out.sendFile(path, bytes -> piece.setBytes(bytes).build());
+      }
+    }
+  }
+
+  private <T> void serve(StreamObserver<T> stream, Sender<T> sender) {
+    requireOwnReplica();
+    Term term = terms.get();
+    WriteLog log = term.soundLog();
+    // Until it has opened, a primary may yet find that its log is not to be trusted.
+    if (log == null || !term.session().opened()) {
+      throw Status.UNAVAILABLE.withDescription("The primary does not serve").asRuntimeException();
+    }
+    if (!calls.tryAcquire()) {
+      throw Status.RESOURCE_EXHAUSTED.withDescription("Too many replicas").asRuntimeException();
+    }
+    var out = new Outbound<>((ServerCallStreamObserver<T>) stream);
+    out.start(
+        () -> {
+          try {
+            sender.send(term, log, out);
+            stream.onCompleted();
+          } catch (StatusRuntimeException e) {
+            stream.onError(e);
+          } catch (IOException | CompletionException e) {
+            stream.onError(Status.UNAVAILABLE.withDescription(e.toString()).asRuntimeException());
+          } finally {
+            calls.release();
+          }
+        });
+  }
+
+  /** The log and backups hold rows that no gate has filtered, so only a replica may have them. */
+  private void requireOwnReplica() {
+    String caller = Callers.require(Role.NODE).name();
+    ClusterMap cluster = parts.config().cluster();
+    String store = parts.identity().store().name();
+    int shard = parts.identity().shard();
+    if (cluster.stores().stream()
+        .noneMatch(
+            other -> store.equals(other.primary()) && other.nodeName(shard).equals(caller))) {
+      throw Status.PERMISSION_DENIED
+          .withDescription(caller + " is not a replica of " + parts.config().name())
+          .asRuntimeException();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.TurnedAway.Cause;
+import dev.cenotaph.store.Write;
+import dev.cenotaph.store.data.Answers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns away the writes that the gate need not judge. */
+record WriteChecks(Identity identity) {
+  private record Flaw(Cause cause, String detail) {}
+
+  /** Answers the flawed writes, and returns the rest. */
+  List<Write> sound(List<Write> writes, Answers answers) {
+    List<Write> sound = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      Flaw flaw = flaw(write);
+      if (flaw == null) {
+        sound.add(write);
+      } else {
+        answers.turnAway(List.of(write), flaw.cause(), flaw.detail());
+      }
+    }
+    return sound;
+  }
+
+  private @Nullable Flaw flaw(Write write) {
+    String subject = Ids.flaw(write.subject());
+    if (subject != null) {
+      return new Flaw(Cause.INVALID, "A subject id " + subject);
+    }
+    String key = Ids.flaw(write.key());
+    if (key != null) {
+      return new Flaw(Cause.INVALID, "A row key " + key);
+    }
+    if (write.generation() < 0) {
+      return new Flaw(Cause.INVALID, "A generation must be below 2^63");
+    }
+    if (!identity.owns(write.subject())) {
+      int shard = Ids.shard(write.subject(), identity.store().shards());
+      return new Flaw(
+          Cause.WRONG_SHARD, "This subject belongs to " + identity.store().nodeName(shard));
+    }
+    if (write.value() instanceof Value.InMemory value && value.size() > Limits.VALUE_BYTES) {
+      return new Flaw(
+          Cause.TOO_LARGE,
+          "A value may have %d bytes, not %d, unless it is uploaded to a blob store"
+              .formatted(Limits.VALUE_BYTES, value.size()));
+    }
+    return null;
+  }
+}

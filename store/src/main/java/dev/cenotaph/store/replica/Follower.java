@@ -1,0 +1,217 @@
+package dev.cenotaph.store.replica;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.Replayer;
+import dev.cenotaph.store.data.Session;
+import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.ValueFiles;
+import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.v1.LogFrame;
+import dev.cenotaph.store.v1.LogPiece;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's session and the thread that feeds it from the primary. It reads no faster than the
+ * engine applies, and opens the session once it has all that the primary had when they connected.
+ * If the log no longer reaches back far enough, it fetches a backup and ends.
+ */
+final class Follower implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final Duration RETRY_AFTER_DISK_ERROR = Duration.ofSeconds(5);
+
+  private final Parts parts;
+  private final Session session;
+  private final ValueFiles files;
+  private final ManagedChannel channel;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Lag lag = new Lag();
+  private final Thread thread = new Thread(this::run, "follower");
+  private volatile boolean seeded;
+  private volatile long heardNanos = System.nanoTime();
+  private volatile @Nullable String trouble = "It has not reached its primary yet";
+
+  Follower(Parts parts) throws IOException {
+    this.parts = parts;
+    files = new ValueFiles(parts.layout().log().resolve("received"));
+    session = new Session(parts);
+    String store = Objects.requireNonNull(parts.identity().store().primary());
+    var primary = parts.config().cluster().nodesOf(store).get(parts.identity().shard());
+    channel = Channels.peer(parts.config(), primary.rpc());
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  Session session() {
+    return session;
+  }
+
+  Lag lag() {
+    return lag;
+  }
+
+  @Nullable String trouble() {
+    return trouble;
+  }
+
+  /** Whether a backup has been fetched, and waits to be swapped in. */
+  boolean seeded() {
+    return seeded;
+  }
+
+  /** For how long the primary has sent nothing. */
+  Duration silence() {
+    return Duration.ofNanos(System.nanoTime() - heardNanos);
+  }
+
+  /** Removes the side files that the engine has taken in. */
+  void tidy() throws IOException {
+    files.deleteThrough(session.applier().offset());
+  }
+
+  private void run() {
+    Duration pause = Duration.ZERO;
+    while (!Uninterruptibles.awaitUninterruptibly(closed, pause)) {
+      pause = RETRY;
+      // Leaving the context ends whichever call is still open.
+      try (Context.CancellableContext calls = Context.current().withCancellation()) {
+        Context outer = calls.attach();
+        try {
+          channel.resetConnectBackoff();
+          if (!follow()) {
+            fetchBackup();
+            seeded = true;
+            return;
+          }
+        } finally {
+          calls.detach(outer);
+        }
+      } catch (StatusRuntimeException e) {
+        report(e.getStatus().getCode() + ": " + e.getStatus().getDescription());
+      } catch (IOException e) {
+        report(e.toString());
+        pause = RETRY_AFTER_DISK_ERROR;
+      } catch (CancellationException e) {
+        return;
+      }
+    }
+  }
+
+  private void report(String why) {
+    if (!why.equals(trouble) && !channel.isShutdown()) {
+      LOG.warn("Not following the primary. {}", why);
+    }
+    trouble = why;
+  }
+
+  /** Returns when the stream ends: false if the replica needs a backup to go on. */
+  private boolean follow() throws IOException {
+    Replayer replayer = session.replayer();
+    files.deleteAfter(replayer.offset());
+    long target = -1;
+    try {
+      Iterator<LogPiece> pieces = ReplicationGrpc.newBlockingStub(channel).follow(position());
+      while (pieces.hasNext()) {
+        LogPiece piece = pieces.next();
+        heardNanos = System.nanoTime();
+        trouble = null;
+        if (target < 0) {
+          LOG.info("Following the primary from offset {}", replayer.offset());
+          session.follow(piece.getEpochId());
+          target = piece.getDurableOffset();
+        }
+        receive(piece);
+        if (replayer.offset() >= target) {
+          replayer.applied().thenRun(session::open);
+          target = Long.MAX_VALUE;
+        }
+      }
+      return true;
+    } catch (LogDamagedException e) {
+      report("A value from the primary's log is damaged. Seeding from a backup");
+      return false;
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() != Status.Code.OUT_OF_RANGE) {
+        throw e;
+      }
+      report(e.getStatus().getDescription() + ". Seeding from a backup");
+      return false;
+    }
+  }
+
+  private void receive(LogPiece piece) throws IOException {
+    lag.heard(piece.getDurableOffset());
+    if (piece.getValueOffset() != 0) {
+      files.receive(piece.getValueOffset(), piece.getValue());
+    }
+    if (piece.getFramesCount() > 0) {
+      session
+          .replayer()
+          .replay(piece.getFramesList().stream().map(Follower::frame).toList(), files);
+    }
+  }
+
+  private static Frame frame(LogFrame sent) {
+    return new Frame(sent.getAfter(), sent.getLast(), sent.getFencePosition(), sent.getRecords());
+  }
+
+  private void fetchBackup() throws IOException {
+    Path root = parts.data().prepare().normalize();
+    Iterator<BackupPiece> pieces = ReplicationGrpc.newBlockingStub(channel).seed(position());
+    while (pieces.hasNext()) {
+      BackupPiece piece = pieces.next();
+      heardNanos = System.nanoTime();
+      Path path = root.resolve(piece.getPath()).normalize();
+      if (!path.startsWith(root)) {
+        throw new IOException("The primary sent a path outside its backup");
+      }
+      if (piece.getFolder()) {
+        Files.createDirectories(path);
+      } else {
+        try (OutputStream out = Files.newOutputStream(path, CREATE, APPEND)) {
+          piece.getBytes().writeTo(out);
+        }
+      }
+    }
+  }
+
+  private Position position() {
+    return Position.newBuilder()
+        .setEpochId(session.epochId())
+        .setOffset(session.replayer().offset())
+        .build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.shutdownNow();
+    closed.countDown();
+    session.replayer().cancel();
+    Uninterruptibles.joinUninterruptibly(thread);
+    session.close();
+  }
+}

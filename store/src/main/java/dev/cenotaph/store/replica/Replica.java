@@ -1,0 +1,141 @@
+package dev.cenotaph.store.replica;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.StoreStatus;
+import dev.cenotaph.store.Write;
+import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.data.Duty;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.Session;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The duties of a read-only copy of a primary. After a start it serves once it has caught up. If
+ * its primary is silent it serves what it has, unless its data folder is older than it once was.
+ */
+public final class Replica implements Duty {
+  private static final Duration PRIMARY_SILENT = Duration.ofSeconds(2);
+  private static final long NEVER = -1;
+
+  /** The last checkpoint taken while serving. It is kept outside the data folder. */
+  record Reached(int format, long offset) {
+    static final int FORMAT = 1;
+
+    Reached {
+      checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    }
+  }
+
+  private final Parts parts;
+  private final Path reachedFile;
+  private volatile Follower follower;
+  private long reached;
+
+  public Replica(Parts parts) throws IOException {
+    this.parts = parts;
+    reachedFile = parts.layout().log().resolve("reached.json");
+    reached = Files.exists(reachedFile) ? Json.read(reachedFile, Reached.class).offset() : NEVER;
+    follower = new Follower(parts);
+  }
+
+  private void swapInSeed() {
+    try {
+      follower.close();
+      parts.data().swapIn();
+      follower = new Follower(parts);
+    } catch (IOException | RuntimeException e) {
+      Fatal.halt("Cannot replace the data folder", e);
+    }
+  }
+
+  @Override
+  public Session session() {
+    return follower.session();
+  }
+
+  @Override
+  public @Nullable String loss() {
+    return null;
+  }
+
+  @Override
+  public void write(List<Write> writes, Outcomes outcomes) {
+    new Answers(outcomes).turnAway(writes, TurnedAway.Cause.READ_ONLY, readOnly());
+  }
+
+  @Override
+  public CompletableFuture<Void> ack(List<Long> jobIds) {
+    return CompletableFuture.failedFuture(new IllegalArgumentException(readOnly()));
+  }
+
+  private String readOnly() {
+    return "This store is a replica; write to " + parts.identity().store().primary();
+  }
+
+  @Override
+  public void acceptLoss() {
+    throw new IllegalStateException("A replica has no log to lose");
+  }
+
+  @Override
+  public void maintain() throws IOException {
+    if (follower.seeded()) {
+      swapInSeed();
+    }
+    follower.tidy();
+    Session session = follower.session();
+    if (!session.opened()) {
+      if (reached != NEVER
+          && session.checkpointOffset() >= reached
+          && follower.silence().compareTo(PRIMARY_SILENT) >= 0) {
+        session.open();
+      }
+    } else if (session.checkpointOffset() != reached) {
+      if (reached == NEVER || session.checkpointOffset() < reached) {
+        session.checkpoint();
+      }
+      long offset = session.checkpointOffset();
+      DurableFiles.replace(
+          reachedFile, Json.MAPPER.writeValueAsBytes(new Reached(Reached.FORMAT, offset)));
+      reached = offset;
+    }
+  }
+
+  @Override
+  public StoreStatus status() {
+    Follower now = follower;
+    long applied = now.session().applier().offset();
+    return new StoreStatus(
+        now.session().notServing(),
+        now.trouble(),
+        Math.max(applied, now.lag().durableOffset()),
+        applied,
+        0,
+        now.lag().millis(applied),
+        parts.counts().replayed().get(),
+        parts.counts().refused().get());
+  }
+
+  @Override
+  public List<BindableService> services() {
+    return List.of();
+  }
+
+  @Override
+  public void close() throws IOException {
+    follower.close();
+  }
+}
