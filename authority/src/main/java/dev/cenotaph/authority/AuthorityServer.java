@@ -1,6 +1,8 @@
 package dev.cenotaph.authority;
 
 import com.google.common.collect.Lists;
+import dev.cenotaph.authority.api.AuthorityApi;
+import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.replication.Replication;
@@ -67,7 +69,12 @@ public final class AuthorityServer implements AutoCloseable {
                 new ParticipationService(logic, audit::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
-    own(HttpServer.start(node, authority::ready, routes -> {}));
+    AuthorityApi api = own(new AuthorityApi(config, authority, audit));
+    own(
+        HttpServer.start(
+            node,
+            () -> authority.ready() && replication.audit().caughtUp(),
+            api.andThen(new ClusterRoute(config.name(), replication.fence()))));
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
         .description("Entries of the fence log that this node has applied")
         .register(node.meters());
