@@ -3,9 +3,11 @@ package dev.cenotaph.cli;
 import dev.cenotaph.cli.cluster.AcceptLossCommand;
 import dev.cenotaph.cli.cluster.BackupCommand;
 import dev.cenotaph.cli.cluster.DownCommand;
+import dev.cenotaph.cli.cluster.RestoreCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
+import dev.cenotaph.cli.demo.DemoCommand;
 import dev.cenotaph.cli.operator.AuditCommand;
 import dev.cenotaph.cli.operator.EraseCommand;
 import dev.cenotaph.cli.operator.ExportCommand;
@@ -26,11 +28,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Erases a person from many independent stores, and keeps them erased.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       StartCommand.class,
       StopCommand.class,
       BackupCommand.class,
+      RestoreCommand.class,
       AcceptLossCommand.class,
       EraseCommand.class,
       StatusCommand.class,

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
-import org.eclipse.jetty.util.BlockingArrayQueue;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** A node's HTTP server: its own routes, {@code /readyz} and {@code /metrics}. */
@@ -21,7 +20,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_THREADS = 256;
   private static final int IDLE_THREAD_MS = 10_000;
 
-  /** Further connections wait in the kernel's backlog, so that the job queue never overflows. */
+  /** This bounds Jetty's queue of jobs. Further connections wait in the kernel's backlog. */
   private static final int MAX_CONNECTIONS = 4096;
 
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
@@ -73,12 +72,7 @@ public final class HttpServer implements AutoCloseable {
     config.startup.startupWatcherEnabled = false;
     config.http.prefer405over404 = true;
     config.http.compressionStrategy = CompressionStrategy.NONE;
-    QueuedThreadPool threads =
-        new QueuedThreadPool(
-            MAX_THREADS,
-            MIN_THREADS,
-            IDLE_THREAD_MS,
-            new BlockingArrayQueue<>(2 * MAX_CONNECTIONS));
+    QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS, IDLE_THREAD_MS);
     threads.setName("http");
     threads.setReservedThreads(1);
     config.jetty.threadPool = threads;

@@ -5,12 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
+import dev.cenotaph.protocol.v1.Erasure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,9 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,7 +46,17 @@ public final class EraseCommand extends ClusterCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private record Result(
-      String id, String subject, long generation, String state, List<String> pendingStores) {}
+      String id, String subject, long generation, String state, List<String> pendingStores) {
+    static Result of(Erasure erasure) {
+      List<String> pending = erasure.getPendingStoresList();
+      return new Result(
+          Long.toString(erasure.getId()),
+          erasure.getSubject(),
+          erasure.getGeneration(),
+          pending.isEmpty() ? "complete" : "partial",
+          pending);
+    }
+  }
 
   @Parameters(paramLabel = "SUBJECT", description = "The ids of the subjects.")
   List<String> named = new ArrayList<>();
@@ -72,15 +81,14 @@ public final class EraseCommand extends ClusterCommand {
   @Override
   protected void run() throws IOException, InterruptedException, ExecutionException {
     List<String> subjects = subjects();
+    if (dryRun) {
+      preview(subjects, counts -> print(counts, counts.describe()));
+      return;
+    }
+    if (!yes) {
+      ask(subjects);
+    }
     try (CenotaphClient client = client()) {
-      if (dryRun) {
-        preview(
-            client, subjects, counts -> print(counts, counts.subject() + ": " + counts.describe()));
-        return;
-      }
-      if (!yes) {
-        ask(client, subjects);
-      }
       List<Long> ids =
           Lists.transform(client.authority().eraseAll(subjects).get(), EraseResult::getErasureId);
       boolean waits = waitUntilComplete || timeoutS != null;
@@ -106,10 +114,9 @@ public final class EraseCommand extends ClusterCommand {
     return List.copyOf(subjects);
   }
 
-  private void ask(CenotaphClient client, List<String> subjects) throws IOException {
+  private void ask(List<String> subjects) throws IOException {
     List<String> shown = subjects.subList(0, Math.min(subjects.size(), PREVIEW_SUBJECTS));
-    preview(
-        client, shown, counts -> remarks().println(counts.subject() + ": " + counts.describe()));
+    preview(shown, counts -> remarks().println(counts.describe()));
     if (shown.size() < subjects.size()) {
       remarks()
           .println("... and " + (subjects.size() - shown.size()) + " more; --dry-run shows all.");
@@ -119,9 +126,11 @@ public final class EraseCommand extends ClusterCommand {
             .formatted(subjects.size() == 1 ? subjects.get(0) : subjects.size() + " subjects"));
   }
 
-  private void preview(CenotaphClient client, List<String> subjects, Consumer<RowCounts> show) {
-    List<StoreSpec> stores = clusterFile().stores();
-    lookUp(subjects, subject -> RowCounts.of(client, stores, subject), show);
+  private void preview(List<String> subjects, Consumer<RowCounts> show) throws IOException {
+    HttpApi api = httpApi();
+    for (String subject : subjects) {
+      show.accept(api.preview(subject));
+    }
   }
 
   private void await(AuthorityClient authority, List<Long> ids)
@@ -144,30 +153,14 @@ public final class EraseCommand extends ClusterCommand {
 
   /** Prints each erasure as it stands, and returns how many are partial. */
   private int report(AuthorityClient authority, List<Long> ids) {
-    LongAdder partial = new LongAdder();
-    lookUp(
-        ids,
-        authority::erasure,
-        erasure -> {
-          List<String> pending = erasure.getPendingStoresList();
-          partial.add(pending.isEmpty() ? 0 : 1);
-          String id = Long.toString(erasure.getId());
-          print(
-              new Result(
-                  id,
-                  erasure.getSubject(),
-                  erasure.getGeneration(),
-                  pending.isEmpty() ? "complete" : "partial",
-                  pending),
-              ErasureText.headline(id, erasure.getSubject(), pending));
-        });
-    return partial.intValue();
-  }
-
-  private static <Q, R> void lookUp(
-      List<Q> questions, Function<Q, CompletableFuture<R>> ask, Consumer<R> answers) {
-    for (List<Q> window : Lists.partition(questions, LOOK_UPS_AT_ONCE)) {
-      window.stream().map(ask).toList().forEach(answer -> answers.accept(answer.join()));
+    int partial = 0;
+    for (List<Long> window : Lists.partition(ids, LOOK_UPS_AT_ONCE)) {
+      for (CompletableFuture<Erasure> answer : window.stream().map(authority::erasure).toList()) {
+        Result result = Result.of(answer.join());
+        partial += result.pendingStores().isEmpty() ? 0 : 1;
+        print(result, ErasureText.headline(result.id(), result.subject(), result.pendingStores()));
+      }
     }
+    return partial;
   }
 }

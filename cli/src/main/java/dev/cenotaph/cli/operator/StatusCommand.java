@@ -11,7 +11,6 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,15 +61,8 @@ public final class StatusCommand extends ClusterCommand {
                 id,
                 state.path("erased").asBoolean() ? "erased" : "live",
                 state.path("generation").asLong());
-    AtomicLong latest = new AtomicLong();
-    api.audit(
-        id,
-        event -> {
-          if (event.path("type").asText().equals("erasure_requested")) {
-            latest.accumulateAndGet(event.path("erasure_id").asLong(), Math::max);
-          }
-        });
-    JsonNode erasure = latest.get() == 0 ? null : api.erasure(latest.get());
+    List<Long> erasures = api.erasuresOf(id);
+    JsonNode erasure = erasures.isEmpty() ? null : api.erasure(erasures.get(erasures.size() - 1));
     print(
         state.set("erasure", erasure),
         erasure == null ? text : text + "\n" + ErasureText.full(erasure));

@@ -46,13 +46,26 @@ public final class HttpApi {
     return json(askAuthority("/v1/erasures/" + id));
   }
 
-  /** Passes on each of a subject's audit events, page after page. */
+  public RowCounts preview(String subject) throws IOException {
+    return RowCounts.of(json(askAuthority("/v1/subjects/" + encode(subject) + "/preview")));
+  }
+
+  /** The ids of a subject's erasures, oldest first. */
+  public List<Long> erasuresOf(String subject) throws IOException {
+    List<Long> ids = new ArrayList<>();
+    list("/v1/erasures?subject=" + encode(subject), item -> ids.add(item.path("id").asLong()));
+    return ids;
+  }
+
   public void audit(String subject, Consumer<JsonNode> events) throws IOException {
-    String first = "/v1/audit?subject=" + encode(subject);
+    list("/v1/audit?subject=" + encode(subject), events);
+  }
+
+  private void list(String first, Consumer<JsonNode> items) throws IOException {
     String path = first;
     while (true) {
       JsonNode page = json(askAuthority(path));
-      page.path("items").forEach(events);
+      page.path("items").forEach(items);
       if (!page.hasNonNull("next")) {
         return;
       }

@@ -1,0 +1,164 @@
+package dev.cenotaph.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.client.Outcome;
+import dev.cenotaph.client.Write;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.LocalNode;
+import dev.cenotaph.launcher.Ports;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the command as a user would, as a process, against a small cluster of real nodes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CenotaphTest {
+  private static final String TOPOLOGY =
+      """
+      {"stores": [{"name": "ledger", "kind": "key-value"}, {"name": "files", "kind": "blob"}]}""";
+
+  private Path dir;
+
+  private record Run(int exitCode, String out, String err) {
+    Run expect(int code) {
+      assertThat(exitCode).as(out + err).isEqualTo(code);
+      return this;
+    }
+
+    JsonNode json() throws IOException {
+      return Json.MAPPER.readTree(out);
+    }
+  }
+
+  @BeforeAll
+  void up(@TempDir Path folder) throws Exception {
+    dir = folder;
+    Path topology = Files.writeString(dir.resolve("topology.json"), TOPOLOGY);
+    run(
+            "up",
+            "--topology",
+            topology.toString(),
+            "--base-port",
+            "" + Ports.findFree(Topology.read(topology)))
+        .expect(0);
+  }
+
+  @AfterAll
+  void down() throws Exception {
+    run("down").expect(0);
+    assertThat(LocalCluster.of(Layout.open(dir)).nodes()).noneMatch(LocalNode::isRunning);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"@a/b%+", ".."})
+  void aSubjectIsExportedErasedAuditedAndReopened(String subject) throws Exception {
+    assertThat(write(subject)).isInstanceOf(Outcome.Accepted.class);
+    assertThat(run("export", subject).expect(0).json().get("store").asText()).isEqualTo("ledger");
+    run("reopen", subject).expect(4);
+
+    assertThat(answering("n\n", "erase", subject).expect(4).out()).contains("1 row: ledger 1");
+    assertThat(run("status", subject, "--json").json().get("erased").asBoolean()).isFalse();
+
+    JsonNode erasure = answering("y\n", "erase", subject, "--wait", "--json").expect(0).json();
+    assertThat(erasure.get("state").asText()).isEqualTo("complete");
+    assertThat(run("status", subject).expect(0).out())
+        .contains("Erasure " + erasure.get("id").asText() + " of " + subject + " is complete");
+    assertThat(run("export", subject).expect(0).out()).isEmpty();
+    assertThat(write(subject)).isInstanceOf(Outcome.Erased.class);
+    assertThat(run("audit", subject).expect(0).out())
+        .contains("erasure_requested", "write_refused");
+    assertThat(run("reopen", subject, "--json").expect(0).json().get("generation").asInt())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void aStoppedStoreKeepsAnErasurePartialUntilItIsRestoredAndStarted() throws Exception {
+    run("backup", "files-0").expect(0);
+    run("restore", "files-0").expect(4);
+    run("stop", "files-0").expect(0);
+    assertThat(run("erase", "p", "--yes", "--timeout-s", "1").expect(3).out())
+        .contains("partial", "files");
+    Path export = dir.resolve("export.jsonl");
+    run("export", "q", "--output", export.toString()).expect(5);
+    assertThat(export).doesNotExist();
+
+    run("restore", "files-0").expect(0);
+    run("start", "files-0", "--wait").expect(0);
+    assertThat(run("erase", "p", "--yes", "--wait").expect(0).out()).contains("complete");
+  }
+
+  @Test
+  void oneBadLineInAFileErasesNobody() throws Exception {
+    Path ids = Files.writeString(dir.resolve("ids.txt"), "f1\nf 2\n");
+    assertThat(run("erase", "--file", ids.toString(), "--yes").expect(2).err()).contains("line 2");
+    assertThat(run("status", "f1").out()).contains("live");
+
+    Files.writeString(ids, "f1\nf2\nf1\n");
+    assertThat(run("erase", "--file", ids.toString(), "--yes", "--json").expect(0).out())
+        .hasLineCount(2);
+  }
+
+  @Test
+  void mistakesGetOneLine() throws Exception {
+    assertThat(run("start", "nobody-0").expect(2).err()).hasLineCount(1).contains("nobody-0");
+    assertThat(run("backup", "authority-0").expect(2).err()).hasLineCount(1);
+    assertThat(run("up", "--base-port", "1").expect(2).err()).hasLineCount(1).contains("base port");
+    assertThat(run("status", "--erasure", "999999").expect(2).err()).hasLineCount(1);
+  }
+
+  private Outcome write(String subject) throws InterruptedException {
+    ClusterFile cluster = Layout.readClusterFile(dir);
+    try (CenotaphClient app = new CenotaphClient(cluster, cluster.tokens().writer())) {
+      return app.store("ledger")
+          .write(Write.put(subject, 1, "k", ByteString.copyFromUtf8("v")))
+          .join();
+    }
+  }
+
+  private Run run(String... args) throws Exception {
+    return answering("", args);
+  }
+
+  private Run answering(String input, String... args) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Cenotaph.class.getName()));
+    command.addAll(List.of(args));
+    command.addAll(List.of("--dir", dir.toString()));
+    Path err = dir.resolve("stderr");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(Files.writeString(dir.resolve("stdin"), input).toFile())
+            .redirectError(Redirect.to(err.toFile()))
+            .start();
+    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Run(process.waitFor(), out, Files.readString(err));
+  }
+}
