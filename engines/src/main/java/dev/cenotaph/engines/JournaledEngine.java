@@ -1,16 +1,13 @@
 package dev.cenotaph.engines;
 
-import com.google.protobuf.ByteString;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.engines.format.Checkpoint;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,21 +28,19 @@ import java.util.stream.IntStream;
 public final class JournaledEngine implements Engine, Closeable {
   private static final String ROWS = "rows";
   private static final String JOURNAL = "sweeps";
-  private static final String CHECKPOINT = "checkpoint";
   private static final int REDO_ROWS = 10_000;
-  private static final SweepJournal.Cut BEGINNING = new SweepJournal.Cut(1, Positions.NONE);
 
   private final Path folder;
   private final RowEngine rows;
   private final SweepJournal journal;
   private volatile LogMarker marker;
 
-  private JournaledEngine(Path folder, RowEngine rows, Checkpoint saved) throws IOException {
+  private JournaledEngine(Path folder, RowEngine rows, ResumePoint saved) throws IOException {
     this.folder = folder;
     this.rows = rows;
-    marker = markerOf(saved);
-    var start = new SweepJournal.Cut(saved.getFirstJournal(), Positions.from(saved.getProgress()));
-    journal = new SweepJournal(folder.resolve(JOURNAL), start, targets -> redo(rows, targets));
+    marker = saved.marker();
+    journal =
+        new SweepJournal(folder.resolve(JOURNAL), saved.cut(), targets -> redo(rows, targets));
   }
 
   /**
@@ -54,8 +49,9 @@ public final class JournaledEngine implements Engine, Closeable {
    */
   public static JournaledEngine open(Path folder, RowEngine.Opener opener) throws IOException {
     DurableFiles.createFolder(folder);
-    Checkpoint saved = read(folder);
-    if (Files.exists(folder.resolve(CHECKPOINT)) && !Files.isDirectory(folder.resolve(ROWS))) {
+    ResumePoint saved = ResumePoint.read(folder);
+    if (!Files.isDirectory(folder.resolve(ROWS))
+        && (!saved.equals(ResumePoint.NONE) || Files.exists(folder.resolve(JOURNAL)))) {
       throw new IOException(folder + " has lost its rows; empty it or restore a backup");
     }
     RowEngine rows = opener.open(folder.resolve(ROWS));
@@ -69,11 +65,7 @@ public final class JournaledEngine implements Engine, Closeable {
 
   /** The marker of a data folder or backup that is not open. */
   public static LogMarker markerOf(Path folder) throws IOException {
-    return markerOf(read(folder));
-  }
-
-  private static LogMarker markerOf(Checkpoint saved) {
-    return new LogMarker(saved.getLogId(), saved.getLogOffset());
+    return ResumePoint.read(folder).marker();
   }
 
   /** For applying changes, reading and verifying. Everything else goes through this class. */
@@ -118,7 +110,7 @@ public final class JournaledEngine implements Engine, Closeable {
     try {
       SweepJournal.Cut cut = journal.cut();
       rows.flush();
-      write(folder, applied, cut);
+      new ResumePoint(applied, cut).write(folder);
       marker = applied;
       journal.dropBefore(cut.nextFile());
     } catch (UncheckedIOException e) {
@@ -133,10 +125,10 @@ public final class JournaledEngine implements Engine, Closeable {
    * @param applied how far the log had been applied before this call
    */
   public synchronized void snapshot(Path backup, LogMarker applied) throws IOException {
-    var start = new SweepJournal.Cut(BEGINNING.nextFile(), journal.progress());
+    var start = new SweepJournal.Cut(ResumePoint.NONE.cut().nextFile(), journal.progress());
     DurableFiles.createFolder(backup);
     rows.snapshot(backup.resolve(ROWS));
-    write(backup, applied, start);
+    new ResumePoint(applied, start).write(backup);
   }
 
   /** Closes without a checkpoint. */
@@ -166,31 +158,5 @@ public final class JournaledEngine implements Engine, Closeable {
     } catch (UncheckedIOException e) {
       Fatal.halt("Cannot write the sweep journal", e);
     }
-  }
-
-  private static Checkpoint read(Path folder) throws IOException {
-    Path file = folder.resolve(CHECKPOINT);
-    if (!Files.exists(file)) {
-      return checkpointAt(LogMarker.NONE, BEGINNING);
-    }
-    ByteString body = Frames.next(ByteBuffer.wrap(Files.readAllBytes(file)));
-    if (body == null) {
-      throw new IOException(file + " is damaged; empty its folder or restore a backup");
-    }
-    return Checkpoint.parseFrom(body);
-  }
-
-  private static void write(Path folder, LogMarker marker, SweepJournal.Cut cut)
-      throws IOException {
-    DurableFiles.replace(folder.resolve(CHECKPOINT), Frames.encode(checkpointAt(marker, cut)));
-  }
-
-  private static Checkpoint checkpointAt(LogMarker marker, SweepJournal.Cut cut) {
-    return Checkpoint.newBuilder()
-        .setLogId(marker.logId())
-        .setLogOffset(marker.offset())
-        .setFirstJournal(cut.nextFile())
-        .setProgress(cut.progress().toMessage())
-        .build();
   }
 }

@@ -1,14 +1,13 @@
 package dev.cenotaph.engines;
 
-import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.engines.format.JournalEntry;
 import dev.cenotaph.engines.format.SweptTarget;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -22,6 +21,7 @@ import java.util.Set;
  * <p>Like {@link Disk}, it throws {@link java.io.UncheckedIOException} once it is open.
  */
 final class SweepJournal implements AutoCloseable {
+  private static final int VERSION = 1;
   private static final int TARGETS_PER_RECORD = 16_384;
 
   /** Runs journalled sweeps again. */
@@ -38,7 +38,7 @@ final class SweepJournal implements AutoCloseable {
   /** A set, because each chunk of a large subject names the same target. */
   private final Set<Target> unwritten = new LinkedHashSet<>();
 
-  private Disk.File file;
+  private RecordFile file;
   private long fileNumber;
   private Positions progress;
 
@@ -49,22 +49,11 @@ final class SweepJournal implements AutoCloseable {
     progress = start.progress();
     fileNumber = start.nextFile();
     dropBefore(fileNumber);
-    file = disk.open(name(fileNumber));
-    try {
-      long whole = load(redo);
-      while (whole == file.size() && exists(fileNumber + 1)) {
-        // A killed process may have left records that only the page cache holds.
-        file.sync();
-        file.close();
-        file = disk.open(name(++fileNumber));
-        whole = load(redo);
-      }
-      dropAfter(fileNumber);
-      file.truncate(whole);
-      file.sync();
-    } catch (IOException | RuntimeException e) {
+    file = recover(redo);
+    while (exists(fileNumber + 1)) {
       file.close();
-      throw e;
+      fileNumber++;
+      file = recover(redo);
     }
   }
 
@@ -80,7 +69,6 @@ final class SweepJournal implements AutoCloseable {
 
   synchronized void commit(Positions newProgress) {
     append(JournalEntry.newBuilder().setProgress(newProgress.toMessage()));
-    file.sync();
     progress = newProgress;
   }
 
@@ -90,7 +78,7 @@ final class SweepJournal implements AutoCloseable {
 
   /** The bytes written since the last cut. */
   synchronized long bytes() {
-    return file.size();
+    return file.end();
   }
 
   /**
@@ -98,13 +86,11 @@ final class SweepJournal implements AutoCloseable {
    * at a time may call.
    */
   Cut cut() {
-    Disk.File next = disk.open(name(fileNumber + 1));
+    RecordFile next = records(disk.open(name(fileNumber + 1)));
     synchronized (this) {
       if (!unwritten.isEmpty()) {
         append(JournalEntry.newBuilder());
       }
-      // Later commits sync only the new file, yet may cover these sweeps.
-      file.sync();
       file.close();
       file = next;
       return new Cut(++fileNumber, progress);
@@ -144,24 +130,44 @@ final class SweepJournal implements AutoCloseable {
               .setSubject(target.subject())
               .setThroughGeneration(target.throughGeneration()));
     }
-    file.append(Frames.encode(entry.build()));
+    file.appendDurably(entry.build().toByteArray());
     unwritten.clear();
   }
 
-  /** Redoes the current file's whole records, and returns where they end. */
-  private long load(Redo redo) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(file.read(0, Math.toIntExact(file.size())));
-    for (ByteString body = Frames.next(bytes); body != null; body = Frames.next(bytes)) {
-      JournalEntry entry = JournalEntry.parseFrom(body);
-      redo.sweep(
-          entry.getTargetsList().stream()
-              .map(swept -> new Target(swept.getSubject(), swept.getThroughGeneration()))
-              .toList());
-      if (entry.hasProgress()) {
-        progress = Positions.from(entry.getProgress());
+  /** Opens the current file and redoes it. If it was damaged, the later files are dropped. */
+  private RecordFile recover(Redo redo) throws IOException {
+    Disk.File raw = disk.open(name(fileNumber));
+    try {
+      long size = raw.size();
+      RecordFile records = records(raw);
+      if (records.end() != size) {
+        dropAfter(fileNumber);
       }
+      // A killed process may have left records that only the page cache holds.
+      raw.sync();
+      long at = records.start();
+      for (byte[] record; (record = records.read(at)) != null; at = RecordFile.after(at, record)) {
+        redo(JournalEntry.parseFrom(record), redo);
+      }
+      return records;
+    } catch (IOException | RuntimeException e) {
+      raw.close();
+      throw e;
     }
-    return bytes.position();
+  }
+
+  private void redo(JournalEntry entry, Redo redo) throws IOException {
+    redo.sweep(
+        entry.getTargetsList().stream()
+            .map(swept -> new Target(swept.getSubject(), swept.getThroughGeneration()))
+            .toList());
+    if (entry.hasProgress()) {
+      progress = Positions.from(entry.getProgress());
+    }
+  }
+
+  private static RecordFile records(Disk.File file) {
+    return new RecordFile(file, "sweep journal", VERSION);
   }
 
   private boolean exists(long number) {

@@ -24,8 +24,11 @@ import org.rocksdb.WriteOptions;
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final long CACHE_BYTES = 384 * MIB;
-  private static final long MEMTABLE_BYTES = 64 * MIB;
-  private static final int MEMTABLES = 4;
+
+  /** Small, because an insert costs what its walk through the skip list misses in the cache. */
+  private static final long MEMTABLE_BYTES = 16 * MIB;
+
+  private static final int MEMTABLES = 12;
 
   private final Deque<RocksObject> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4, false, 0.75));
@@ -37,7 +40,7 @@ final class Tuning implements AutoCloseable {
           .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
-          .setMaxBackgroundJobs(6)
+          .setMaxBackgroundJobs(8)
           // A steady trickle, so that the write log's syncs never queue behind a whole table file.
           .setBytesPerSync(MIB)
           .setAllowFAllocate(false)

@@ -5,7 +5,6 @@ import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.kv.Batch;
 import dev.cenotaph.engines.kv.PageBuilder;
-import dev.cenotaph.engines.kv.RowKeys;
 import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.engines.kv.Sweeper;
 import dev.cenotaph.participant.ReadFilter;
@@ -86,7 +85,7 @@ final class Dispatcher {
     }
     batch.write();
     for (StoredRow job : request.taken().rows()) {
-      leases.add(new Leases.Lease(job.offset(), request.endNanos(), JobTables.subjectKey(job)));
+      leases.add(new Leases.Lease(job.offset(), request.endNanos(), job.subject()));
     }
   }
 
@@ -147,8 +146,7 @@ final class Dispatcher {
     var row =
         new StoredRow(put.offset(), put.subject(), put.generation(), put.key(), put.value(), 0);
     save(new Job(row, false));
-    batch.value(Long.BYTES).putLong(put.generation());
-    batch.put(tables.bySubject(), JobTables.subjectKey(row));
+    tables.index(row, batch);
     sweeper.written(put.subject(), put.generation());
     cursor = Math.min(cursor, put.offset());
   }
@@ -156,25 +154,22 @@ final class Dispatcher {
   private void acknowledge(long id) throws RocksDBException {
     Leases.Lease lease = leases.remove(id);
     if (lease != null) {
-      deleteJob(lease.subjectKey());
+      deleteJob(lease.subject(), id);
       return;
     }
     // The job may be earlier in this very batch.
     batch.write();
     Job job = tables.job(id);
     if (job != null) {
-      deleteJob(JobTables.subjectKey(job.row()));
+      deleteJob(job.row().subject(), id);
     }
   }
 
   private void delete(Change.Delete delete) throws RocksDBException {
     batch.write();
-    byte[] prefix = RowKeys.of(delete.subject(), delete.key());
-    try (Scanner entries = tables.bySubject().subjects()) {
-      for (boolean more = entries.seek(prefix, prefix); more; more = entries.next()) {
-        if (JobTables.id(entries.key()) < delete.offset()) {
-          deleteJob(entries.key());
-        }
+    for (long id : tables.idsWithKey(delete.subject(), delete.key())) {
+      if (id < delete.offset()) {
+        deleteJob(delete.subject(), id);
       }
     }
   }
@@ -184,9 +179,9 @@ final class Dispatcher {
     batch.put(tables.records(), JobTables.idKey(job.id()));
   }
 
-  private void deleteJob(byte[] subjectKey) throws RocksDBException {
-    batch.delete(tables.bySubject(), subjectKey);
-    deleteRecord(JobTables.id(subjectKey));
+  private void deleteJob(String subject, long id) throws RocksDBException {
+    batch.delete(tables.bySubject(), JobTables.subjectKey(subject, id));
+    deleteRecord(id);
   }
 
   private void deleteRecord(long id) throws RocksDBException {

@@ -1,12 +1,17 @@
 package dev.cenotaph.engines.queue;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.Batch;
 import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.RowKeys;
+import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.engines.kv.Table;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -15,7 +20,8 @@ import org.rocksdb.RocksDBException;
  * A queue's tables. A job's record stays in one place whether it is waiting, taken or dead.
  *
  * @param records each {@link Job}, by id
- * @param bySubject each job's generation, by subject, key and id
+ * @param bySubject each job's generation and key, by subject and id. In id order, a sweep's deletes
+ *     run through the records rather than jumping about in them.
  * @param dead the ids of jobs that were made dead letters; the record has the last word
  * @param marks one entry: the highest id that has been handed out
  */
@@ -41,8 +47,31 @@ record JobTables(Table records, Table bySubject, Table dead, Table marks) {
     return Longs.toByteArray(id);
   }
 
-  static byte[] subjectKey(StoredRow job) {
-    return Bytes.concat(RowKeys.of(job.subject(), job.key()), idKey(job.offset()));
+  /**
+   * The ids of the subject's jobs with this key, oldest first. It reads all the subject's index.
+   */
+  List<Long> idsWithKey(String subject, String key) throws RocksDBException {
+    List<Long> ids = new ArrayList<>();
+    byte[] prefix = RowKeys.prefix(subject);
+    try (Scanner index = bySubject.subjects()) {
+      for (boolean more = index.seek(prefix, prefix); more; more = index.next()) {
+        byte[] value = index.value();
+        if (key.equals(new String(value, Long.BYTES, value.length - Long.BYTES, US_ASCII))) {
+          ids.add(id(index.key()));
+        }
+      }
+    }
+    return ids;
+  }
+
+  void index(StoredRow job, Batch batch) throws RocksDBException {
+    byte[] key = job.key().getBytes(US_ASCII);
+    batch.value(Long.BYTES + key.length).putLong(job.generation()).put(key);
+    batch.put(bySubject, subjectKey(job.subject(), job.offset()));
+  }
+
+  static byte[] subjectKey(String subject, long id) {
+    return Bytes.concat(RowKeys.prefix(subject), idKey(id));
   }
 
   /** The id with which every key ends. */

@@ -9,13 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The jobs that are taken, and until when. */
 final class Leases {
-  /**
-   * One taken job.
-   *
-   * @param subjectKey spares an acknowledgement from reading the job
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Lease(long jobId, long endNanos, byte[] subjectKey) {}
+  /** One taken job. Its subject spares an acknowledgement from reading it. */
+  record Lease(long jobId, long endNanos, String subject) {}
 
   private final Map<Long, Lease> byJob = new HashMap<>();
   private final NavigableSet<Lease> byEnd =

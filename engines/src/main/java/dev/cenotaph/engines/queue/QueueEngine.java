@@ -2,6 +2,7 @@ package dev.cenotaph.engines.queue;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
@@ -99,19 +100,15 @@ public final class QueueEngine implements JobQueue {
 
   @Override
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
-    byte[] prefix = RowKeys.of(subject, key);
     return rocks.call(
         () -> {
-          StoredRow newest = null;
-          try (Scanner entries = tables.bySubject().subjects()) {
-            for (boolean more = entries.seek(prefix, prefix); more; more = entries.next()) {
-              StoredRow row = indexed(entries);
-              if (row != null && filter.shows(subject, row.generation())) {
-                newest = row;
-              }
+          for (long id : Lists.reverse(tables.idsWithKey(subject, key))) {
+            Job job = tables.job(id);
+            if (job != null && filter.shows(subject, job.row().generation())) {
+              return Optional.of(row(job));
             }
           }
-          return Optional.ofNullable(newest);
+          return Optional.empty();
         });
   }
 

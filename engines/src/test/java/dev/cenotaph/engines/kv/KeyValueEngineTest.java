@@ -1,0 +1,154 @@
+package dev.cenotaph.engines.kv;
+
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.readAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.queue.QueueEngine;
+import dev.cenotaph.participant.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyValueEngineTest extends RowEngineContract {
+  @TempDir Path data;
+
+  @Override
+  protected RowEngine open(Path folder) throws IOException {
+    return new KeyValueEngine(folder);
+  }
+
+  @Override
+  protected boolean appends() {
+    return false;
+  }
+
+  @Test
+  void rangeDeletesSpareNewerRowsBetweenThemAndNeighbours() throws IOException {
+    List<Change> changes = new ArrayList<>();
+    List<Change.Put> kept = new ArrayList<>();
+    for (int i = 1; i <= 5000; i++) {
+      String key = "k%05d".formatted(i);
+      Change.Put row = put(i, i % 7 == 0 ? "ann2" : "ann", i % 900 == 0 ? 3 : 1, key, "text");
+      changes.add(row);
+      if (row.generation() == 3 || row.subject().equals("ann2")) {
+        kept.add(row);
+      }
+    }
+    try (RowEngine engine = open(data)) {
+      engine.apply(changes.subList(0, 3000));
+      engine.flush();
+      engine.apply(changes.subList(3000, 5000));
+      long removed = 0;
+      for (long chunk = 1000; chunk == 1000; removed += chunk) {
+        chunk = engine.sweep(List.of(new Target("ann", 2)), 1000)[0];
+      }
+      assertThat(removed).isEqualTo(5000 - kept.size());
+      engine.flush();
+    }
+    try (RowEngine engine = open(data)) {
+      assertThat(engine.verifier().count(List.of(new Target("ann", 2), new Target("ann", 3))))
+          .containsExactly(0, 5);
+      assertThat(readAll(500, at -> engine.scan(at, 500, SHOW_ALL)))
+          .containsExactlyInAnyOrderElementsOf(kept);
+    }
+  }
+
+  @Test
+  void rowThatLandsBehindAnUnfinishedSweepIsFound() throws IOException {
+    try (RowEngine engine = open(data)) {
+      engine.apply(List.of(put(1, "ann", 1, "m", ""), put(2, "ann", 1, "z", "")));
+      engine.sweep(everyRowOf("ann"), 1);
+      engine.apply(List.of(put(3, "ann", 1, "a", "")));
+
+      assertThat(engine.sweep(everyRowOf("ann"), 10)).containsExactly(2);
+    }
+  }
+
+  @Test
+  void laterErasureRevisitsRowsThatAnUnfinishedSweepPassed() throws IOException {
+    try (RowEngine engine = open(data)) {
+      engine.apply(List.of(put(1, "ann", 1, "m", ""), put(2, "ann", 3, "a", "")));
+      engine.sweep(List.of(new Target("ann", 2)), 1);
+
+      assertThat(engine.sweep(everyRowOf("ann"), 10)).containsExactly(1);
+    }
+  }
+
+  @Test
+  void twoTargetsOfOneSubjectCountEachRowOnce() throws IOException {
+    try (RowEngine engine = open(data)) {
+      engine.apply(List.of(put(1, "ann", 1, "a", ""), put(2, "ann", 3, "b", "")));
+
+      assertThat(engine.sweep(List.of(new Target("ann", 2), new Target("ann", 4)), 10))
+          .containsExactly(1, 1);
+    }
+  }
+
+  @Test
+  void largeBatchKeepsTheOrderOfEachKey() throws IOException {
+    Random random = new Random(1);
+    List<Change> changes = new ArrayList<>();
+    Map<String, Change.Put> expected = new HashMap<>();
+    for (int offset = 1; offset <= 20_000; offset++) {
+      Change.Put row = put(offset, "s" + random.nextInt(50), 1, "k" + random.nextInt(9), "text");
+      if (random.nextInt(4) == 0) {
+        changes.add(new Change.Delete(offset, row.subject(), 1, row.key()));
+        expected.remove(row.subject() + row.key());
+      } else {
+        changes.add(row);
+        expected.put(row.subject() + row.key(), row);
+      }
+    }
+    try (RowEngine engine = open(data)) {
+      engine.apply(changes);
+
+      assertThat(readAll(100, at -> engine.scan(at, 100, SHOW_ALL)))
+          .containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+  }
+
+  @Test
+  void cursorNamesOnlyAShownRowAndOnlyFitsItsOwnListing() throws IOException {
+    try (RowEngine engine = open(data)) {
+      engine.apply(
+          List.of(put(1, "ann", 1, "a", ""), put(2, "ann", 3, "b", ""), put(3, "ann", 1, "c", "")));
+      Page page = engine.list("ann", "", 1, subject -> 2);
+
+      assertThat(RowKeys.key(Base64.getUrlDecoder().decode(page.next()))).isEqualTo("b");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> engine.list("bo", page.next(), 1, SHOW_ALL));
+    }
+  }
+
+  @Test
+  void closedEngineFailsInsteadOfCrashingAndLeavesNoLibrary() throws IOException {
+    RowEngine engine = open(data);
+    assertThat(data).isDirectoryNotContaining("glob:**librocksdb*");
+    engine.close();
+
+    assertThatIOException().isThrownBy(() -> engine.get("ann", "k", SHOW_ALL));
+  }
+
+  @Test
+  void folderOfAnotherFormatIsAClearError() throws IOException {
+    new QueueEngine(data).close();
+
+    assertThatIOException().isThrownBy(() -> open(data)).withMessageContaining("format jobs-1");
+  }
+}

@@ -1,0 +1,161 @@
+package dev.cenotaph.engines.queue;
+
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.base.Ticker;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.StoredRow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class QueueEngineTest extends RowEngineContract {
+  private static final Duration VISIBILITY = Duration.ofSeconds(30);
+
+  @TempDir Path data;
+  private long nowNanos;
+
+  @Override
+  protected QueueEngine open(Path folder) throws IOException {
+    return new QueueEngine(
+        folder,
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNanos;
+          }
+        });
+  }
+
+  @Override
+  protected boolean appends() {
+    return true;
+  }
+
+  @Test
+  void handsOutOldestFirstAndAgainOnlyOnceTheVisibilityEnds() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1, 2, 5);
+      assertThat(take(queue, 2)).containsExactly(1L, 2L);
+      assertThat(take(queue, 2)).containsExactly(5L);
+      nowNanos += VISIBILITY.toNanos() - 1;
+      assertThat(take(queue, 2)).isEmpty();
+
+      enqueue(queue, "bo", 6);
+      queue.apply(List.of(new Change.Ack(7, 2)));
+      nowNanos++;
+
+      assertThat(queue.take(10, VISIBILITY, SHOW_ALL))
+          .extracting(StoredRow::offset, StoredRow::deliveries)
+          .containsExactly(tuple(1L, 2), tuple(5L, 2), tuple(6L, 1));
+    }
+  }
+
+  @Test
+  void zeroVisibilityDeliversAJobOnceACall() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1);
+
+      assertThat(queue.take(10, Duration.ZERO, SHOW_ALL)).hasSize(1);
+      assertThat(queue.take(10, Duration.ZERO, SHOW_ALL)).hasSize(1);
+    }
+  }
+
+  @Test
+  void deadLetterStaysDeadThroughARestartUntilAcknowledged() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1, 2);
+      exhaust(queue);
+      queue.flush();
+    }
+    try (QueueEngine queue = open(data)) {
+      assertThat(take(queue, 10)).isEmpty();
+      String next = queue.deadLetters("", 1, SHOW_ALL).next();
+      assertThat(queue.deadLetters(next, 10, SHOW_ALL).rows())
+          .extracting(StoredRow::offset, StoredRow::deliveries)
+          .containsExactly(tuple(2L, QueueEngine.MAX_DELIVERIES));
+      assertThat(queue.deadLetters("", 10, subject -> 1).rows()).isEmpty();
+
+      queue.apply(List.of(new Change.Ack(3, 1), new Change.Ack(4, 2)));
+      assertThat(queue.deadLetters("", 10, SHOW_ALL).rows()).isEmpty();
+    }
+  }
+
+  @Test
+  void sweepReachesWaitingTakenAndDeadJobs() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1);
+      exhaust(queue);
+      enqueue(queue, "ann", 2, 3);
+      enqueue(queue, "bo", 4);
+      assertThat(take(queue, 1)).containsExactly(2L);
+      assertThat(queue.verifier().count(everyRowOf("ann"))).containsExactly(3);
+
+      assertThat(queue.sweep(everyRowOf("ann"), 10)).containsExactly(3);
+
+      queue.apply(List.of(new Change.Ack(5, 2)));
+      nowNanos += VISIBILITY.toNanos();
+      assertThat(take(queue, 10)).containsExactly(4L);
+      assertThat(queue.deadLetters("", 10, SHOW_ALL).rows()).isEmpty();
+      assertThat(queue.scan("", 10, SHOW_ALL).rows()).extracting("subject").containsExactly("bo");
+    }
+  }
+
+  @Test
+  void erasedJobsAreNeverHandedOutWhileTheyAwaitTheSweep() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1, 2);
+      enqueue(queue, "bo", 3);
+      take(queue, 1);
+      nowNanos += VISIBILITY.toNanos();
+
+      assertThat(queue.take(1, VISIBILITY, subject -> subject.equals("ann") ? Long.MAX_VALUE : 0))
+          .extracting(StoredRow::offset)
+          .containsExactly(3L);
+      assertThat(queue.verifier().count(everyRowOf("ann"))).containsExactly(2);
+    }
+  }
+
+  @Test
+  void restartRedeliversTakenJobsWithTheirCountsAndReplaysAcknowledgements() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1, 2, 3);
+      take(queue, 2);
+      queue.flush();
+    }
+    try (QueueEngine queue = open(data)) {
+      queue.apply(List.of(new Change.Ack(4, 2), put(5, "bo", 1, "k", ""), new Change.Ack(6, 5)));
+
+      assertThat(queue.take(10, VISIBILITY, SHOW_ALL))
+          .extracting(StoredRow::offset, StoredRow::deliveries)
+          .containsExactly(tuple(1L, 2), tuple(3L, 1));
+      assertThat(queue.verifier().count(everyRowOf("bo"))).containsExactly(0);
+    }
+  }
+
+  private void exhaust(QueueEngine queue) throws IOException {
+    for (int i = 0; i < QueueEngine.MAX_DELIVERIES; i++) {
+      assertThat(take(queue, 10)).isNotEmpty();
+      nowNanos += VISIBILITY.toNanos();
+    }
+    assertThat(take(queue, 10)).isEmpty();
+  }
+
+  private static void enqueue(QueueEngine queue, String subject, long... ids) throws IOException {
+    for (long id : ids) {
+      queue.apply(List.of(put(id, subject, 1, "k", "job " + id)));
+    }
+  }
+
+  private static List<Long> take(QueueEngine queue, int max) throws IOException {
+    return queue.take(max, VISIBILITY, SHOW_ALL).stream().map(StoredRow::offset).toList();
+  }
+}
