@@ -1,9 +1,9 @@
 package dev.cenotaph.store.api;
 
-import dev.cenotaph.core.Io;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Answers an HTTP call later, without holding a thread while it waits at the gate. */
 final class Answers {
@@ -21,7 +21,11 @@ final class Answers {
             result.whenCompleteAsync(
                 (value, failure) -> {
                   if (failure == null) {
-                    Io.run(() -> writer.write(value));
+                    try {
+                      writer.write(value);
+                    } catch (IOException e) {
+                      throw new CompletionException(e);
+                    }
                   }
                 },
                 context.req().getAsyncContext()::start));

@@ -1,0 +1,255 @@
+package dev.cenotaph.store.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountRequest;
+import dev.cenotaph.protocol.v1.GetRequest;
+import dev.cenotaph.protocol.v1.ListRequest;
+import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.TakeRequest;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.protocol.v1.WriteBatch;
+import dev.cenotaph.protocol.v1.WriteReply;
+import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class RowsServiceTest {
+  private static final ListRequest ANNS_ROWS = ListRequest.newBuilder().setSubject("ann").build();
+
+  @TempDir Path folder;
+  private ApiFixture node;
+  private RowsGrpc.RowsBlockingV2Stub writer;
+
+  @AfterEach
+  void stop() throws IOException {
+    node.close();
+  }
+
+  @Test
+  void answersEveryWriteOnceAndABadOneSparesItsNeighbours() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    node.store.verdict =
+        write -> write.key().equals("stale") ? ApiFixture.refusal(Reason.ERASED, 1, false) : null;
+    var stream = writer.write();
+    stream.write(batch(10, List.of(put("a", 1), put("stale", 1), put("b", 1), put("huge", -1))));
+    stream.write(batch(14, List.of()));
+    stream.write(batch(14, List.of(put("c", 1), put("a", 1).toBuilder().setDelete(true).build())));
+
+    WriteReply all = finish(stream);
+
+    assertThat(acceptedIds(all)).containsExactly(10L, 12L, 14L, 15L);
+    assertThat(all.getRejectionsList())
+        .extracting(rejection -> rejection.getId() + " " + rejection.getCauseCase())
+        .containsExactlyInAnyOrder("11 REFUSED", "13 TURNED_AWAY");
+    assertThat(writer.list(ANNS_ROWS).getRowsList()).map(Row::getKey).containsExactly("b", "c");
+  }
+
+  @Test
+  void clientThatDoesNotReadIsStoppedAndLosesNoAnswer() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    var why = Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "x".repeat(100));
+    node.store.verdict = write -> Rejection.newBuilder().setTurnedAway(why).build();
+    List<Mutation> writes = Collections.nCopies(1000, put("k".repeat(128), 1));
+    var stream = writer.write();
+    int sent = 0;
+    try {
+      for (; sent < 2_000_000; sent += writes.size()) {
+        stream.write(batch(sent, writes), 1, SECONDS);
+      }
+    } catch (TimeoutException stopped) {
+      assertThat(sent).isPositive();
+    }
+    assertThat(sent).isLessThan(2_000_000);
+
+    assertThat(finish(stream).getRejectionsList())
+        .map(Rejection::getId)
+        .isEqualTo(LongStream.range(0, sent).boxed().toList());
+  }
+
+  @Test
+  void oversizedBatchEndsTheStreamAfterTheEarlierAnswers() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    var stream = writer.write();
+    stream.write(batch(0, List.of(put("a", 1))));
+    stream.write(batch(1, Collections.nCopies(WriteCall.MAX_BATCH_WRITES + 1, put("b", 1))));
+
+    assertThat(acceptedIds(stream.read())).containsExactly(0L);
+    assertFails(Status.INVALID_ARGUMENT, stream::read);
+    assertThat(node.store.writesSeen).hasValue(1);
+  }
+
+  @Test
+  void blobStreamsInAndOutAndIsLeftOutOfPages() throws Exception {
+    start(StoreKind.BLOB);
+    ByteString blob = ByteString.copyFrom(ApiFixture.randomBytes(12_000_000));
+    var upload = writer.upload();
+    upload.write(put("big", 1).toBuilder().setValue(blob.substring(0, 5)).build());
+    upload.write(Mutation.newBuilder().setValue(blob.substring(5)).build());
+    assertThat(acceptedIds(finish(upload))).hasSize(1);
+
+    assertThat(ByteString.copyFrom(get("big").stream().map(Row::getValue).toList()))
+        .isEqualTo(blob);
+    assertThat(get("none")).isEmpty();
+    Row listed = writer.list(ANNS_ROWS).getRows(0);
+    assertThat(listed.getSize()).isEqualTo(blob.size());
+    assertThat(listed.getValue()).isEmpty();
+  }
+
+  @Test
+  void emptyValueIsStillARow() throws Exception {
+    start(StoreKind.BLOB);
+    var upload = writer.upload();
+    upload.write(put("k", 1).toBuilder().clearValue().build());
+    finish(upload);
+
+    assertThat(get("k")).map(Row::getKey).containsExactly("k");
+  }
+
+  @Test
+  void uploadPastTheLimitIsAnsweredBeforeItEnds() throws Exception {
+    start(StoreKind.BLOB);
+    var upload = writer.upload();
+    Mutation piece =
+        put("k", 1).toBuilder().setValue(ByteString.copyFrom(new byte[1 << 20])).build();
+    for (long sent = 0; sent <= Limits.BLOB_BYTES; sent += piece.getValue().size()) {
+      upload.write(piece);
+    }
+
+    assertThat(upload.read().getRejections(0).getTurnedAway().getCause())
+        .isEqualTo(TurnedAway.Cause.TOO_LARGE);
+    assertThat(node.store.writesSeen).hasValue(0);
+    assertThat(node.store.openUploads).hasValue(0);
+  }
+
+  @Test
+  void cancelledUploadIsDiscarded() throws Exception {
+    start(StoreKind.BLOB);
+    var upload = writer.upload();
+    upload.write(put("k", 1));
+    awaitOpenUploads(1);
+
+    upload.cancel("changed my mind", null);
+
+    awaitOpenUploads(0);
+    assertThat(node.store.writesSeen).hasValue(0);
+  }
+
+  @Test
+  void takesAndAcknowledgesJobs() throws Exception {
+    start(StoreKind.QUEUE);
+    var stream = writer.write();
+    stream.write(batch(0, List.of(put("a", 1), put("b", 1))));
+    finish(stream);
+
+    Row job = writer.take(TakeRequest.getDefaultInstance()).getRows(0);
+    writer.ack(AckRequest.newBuilder().addJobIds(job.getOffset()).build());
+
+    assertThat(job.getValue().toStringUtf8()).isEqualTo("value");
+    assertThat(writer.list(ANNS_ROWS).getRowsList()).map(Row::getKey).containsExactly("b");
+  }
+
+  @Test
+  void failuresAndRolesHaveTheirStatuses() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    var peer = RowsGrpc.newBlockingV2Stub(node.channel(Role.NODE));
+    var auditor = RowsGrpc.newBlockingV2Stub(node.channel(Role.AUDITOR));
+    assertThat(peer.list(ANNS_ROWS).getRowsList()).isEmpty();
+    assertThat(auditor.count(CountRequest.newBuilder().setSubject("ann").build()).getRows())
+        .isZero();
+    assertFails(Status.PERMISSION_DENIED, () -> auditor.list(ANNS_ROWS));
+    assertFails(Status.PERMISSION_DENIED, () -> peer.write().read());
+    assertFails(Status.PERMISSION_DENIED, () -> peer.upload().read());
+    assertFails(Status.PERMISSION_DENIED, () -> peer.take(TakeRequest.getDefaultInstance()));
+    assertFails(Status.PERMISSION_DENIED, () -> peer.ack(AckRequest.getDefaultInstance()));
+    assertFails(Status.INVALID_ARGUMENT, () -> writer.list(ListRequest.getDefaultInstance()));
+    assertFails(Status.INVALID_ARGUMENT, () -> writer.take(TakeRequest.getDefaultInstance()));
+    assertFails(Status.INVALID_ARGUMENT, () -> finish(writer.upload()));
+
+    node.store.readFailure = new GateClosedException(GateClosedException.Kind.UNVERIFIED, "no");
+    assertFails(Status.UNAVAILABLE, () -> writer.list(ANNS_ROWS));
+    assertFails(Status.UNAVAILABLE, () -> get("k"));
+  }
+
+  private void start(StoreKind kind) throws IOException {
+    node = new ApiFixture(folder, kind, 1);
+    writer = RowsGrpc.newBlockingV2Stub(node.channel(Role.WRITER));
+  }
+
+  private void awaitOpenUploads(int count) throws InterruptedException {
+    while (node.store.openUploads.get() != count) {
+      Thread.sleep(5);
+    }
+  }
+
+  private List<Row> get(String key) throws Exception {
+    var call = writer.get(GetRequest.newBuilder().setSubject("ann").setKey(key).build());
+    List<Row> pieces = new ArrayList<>();
+    while (call.hasNext()) {
+      pieces.add(call.read());
+    }
+    return pieces;
+  }
+
+  /** Ends the stream, and joins all its replies. */
+  private static WriteReply finish(BlockingClientCall<?, WriteReply> stream) throws Exception {
+    stream.halfClose();
+    WriteReply.Builder all = WriteReply.newBuilder();
+    while (stream.hasNext()) {
+      all.mergeFrom(stream.read());
+    }
+    return all.build();
+  }
+
+  private static List<Long> acceptedIds(WriteReply reply) {
+    List<Long> ids = new ArrayList<>();
+    for (int i = 0; i < reply.getAcceptedCount(); i += 2) {
+      long first = reply.getAccepted(i);
+      LongStream.range(first, first + reply.getAccepted(i + 1)).forEach(ids::add);
+    }
+    return ids;
+  }
+
+  private static WriteBatch batch(long firstId, List<Mutation> writes) {
+    return WriteBatch.newBuilder().setFirstId(firstId).addAllWrites(writes).build();
+  }
+
+  private static Mutation put(String key, long generation) {
+    return Mutation.newBuilder()
+        .setSubject("ann")
+        .setGeneration(generation)
+        .setKey(key)
+        .setValue(ByteString.copyFromUtf8("value"))
+        .build();
+  }
+
+  private static void assertFails(Status status, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .extracting(thrown -> Status.fromThrowable(thrown).getCode())
+        .isEqualTo(status.getCode());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.cenotaph.store.api;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.JobQueue;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.store.BackupInfo;
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.Store;
+import dev.cenotaph.store.StoreStatus;
+import dev.cenotaph.store.Upload;
+import dev.cenotaph.store.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** A real engine with no log, behind a gate whose verdicts the test chooses. */
+final class ScriptedStore implements Store {
+  private static final ReadFilter SHOW_ALL = subject -> 0;
+
+  final AtomicInteger writesSeen = new AtomicInteger();
+  final AtomicInteger openUploads = new AtomicInteger();
+  volatile Function<Write, Rejection> verdict = write -> null;
+  volatile RuntimeException readFailure;
+  volatile Runnable afterRead = () -> {};
+
+  private final StoreSpec spec;
+  private final RowEngine engine;
+  private long offset;
+
+  ScriptedStore(StoreSpec spec, RowEngine engine) {
+    this.spec = spec;
+    this.engine = engine;
+  }
+
+  @Override
+  public StoreSpec spec() {
+    return spec;
+  }
+
+  @Override
+  public synchronized void write(List<Write> writes, Outcomes outcomes) {
+    for (Write write : writes) {
+      writesSeen.incrementAndGet();
+      Rejection rejection = verdict.apply(write);
+      if (rejection == null) {
+        apply(
+            write.value() == null
+                ? new Change.Delete(++offset, write.subject(), write.generation(), write.key())
+                : new Change.Put(
+                    ++offset, write.subject(), write.generation(), write.key(), write.value()));
+        outcomes.accepted(List.of(write));
+      } else if (rejection.hasRefused()) {
+        outcomes.refused(write, rejection.getRefused());
+      } else {
+        outcomes.turnedAway(List.of(write), rejection.getTurnedAway());
+      }
+    }
+  }
+
+  @Override
+  public Upload upload() {
+    openUploads.incrementAndGet();
+    int limit = spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
+    return new Upload() {
+      private ByteString bytes = ByteString.EMPTY;
+
+      @Override
+      public boolean append(ByteString piece) {
+        bytes = bytes.concat(piece);
+        return bytes.size() <= limit;
+      }
+
+      @Override
+      public Value finish() {
+        return new Value.InMemory(bytes);
+      }
+
+      @Override
+      public void close() {
+        openUploads.decrementAndGet();
+      }
+    };
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Query<T> query) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (readFailure != null) {
+            throw readFailure;
+          }
+          T result = Io.call(() -> query.run(engine, SHOW_ALL));
+          afterRead.run();
+          return result;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> count(String subject) {
+    return read(
+        (rows, filter) -> rows.verifier().count(List.of(new Target(subject, Long.MAX_VALUE)))[0]);
+  }
+
+  @Override
+  public CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+    return read((queue, filter) -> ((JobQueue) queue).take(max, visibility, filter));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> ack(List<Long> jobIds) {
+    jobIds.forEach(id -> apply(new Change.Ack(++offset, id)));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<BackupInfo> backup() {
+    return CompletableFuture.completedFuture(new BackupInfo("/backups/1", 7, 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptLoss() {
+    return CompletableFuture.failedFuture(new IllegalStateException("Nothing is lost"));
+  }
+
+  @Override
+  public StoreStatus status() {
+    return new StoreStatus(null, null, 7, 7, 1, 0, 0, 0);
+  }
+
+  private void apply(Change change) {
+    Io.run(() -> engine.apply(List.of(change)));
+  }
+}
