@@ -36,10 +36,10 @@ public final class Participants {
   }
 
   public CompletableFuture<ReceiptReply> confirm(Receipt receipt) {
-    Receipt checked =
-        receipt.toBuilder().setVerified(Positions.from(receipt.getVerified()).toMessage()).build();
+    // Throws here on malformed ranges, which must never reach the state machine.
+    Positions.from(receipt.getVerified());
     return access
-        .commit(Change.newBuilder().setReceipt(checked).build())
+        .commit(Change.newBuilder().setReceipt(receipt).build())
         .thenApply(Outcome::getConfirmed);
   }
 
