@@ -12,7 +12,6 @@ import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -24,30 +23,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts erasures, one or many at a time, and shows how far they have got. */
 final class ErasureRoutes {
   private final Authority authority;
 
-  record Request(String subject, @Nullable Long expectedGeneration) {
-    Request {
-      checkArgument(subject != null, "\"subject\" is required");
-    }
-  }
+  record Request(@Nullable Object subject, @Nullable Long expectedGeneration) {}
 
-  record BatchRequest(List<String> subjects) {
-    BatchRequest {
-      checkArgument(
-          subjects != null && !subjects.isEmpty() && subjects.size() <= Limits.SUBJECTS_PER_CALL,
-          "\"subjects\" must list 1 to %s ids",
-          Limits.SUBJECTS_PER_CALL);
-      for (int i = 0; i < subjects.size(); i++) {
-        String flaw = subjects.get(i) == null ? "cannot be null" : Ids.flaw(subjects.get(i));
-        checkArgument(flaw == null, "Subject id number %s %s", i + 1, flaw);
-      }
-    }
-  }
+  record BatchRequest(@Nullable List<Object> subjects) {}
 
   record Acknowledged(String id, String subject, long generation) {}
 
@@ -72,7 +57,8 @@ final class ErasureRoutes {
 
   private void erase(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
-    SubjectChange change = Calls.change(request.subject(), request.expectedGeneration());
+    SubjectChange change =
+        Calls.change(id("\"subject\"", request.subject()), request.expectedGeneration());
     EraseResult result = erase(context, List.of(change)).get(0);
     if (result.getErasureId() == 0) {
       throw new Problem(409, "The subject is at generation " + result.getGeneration())
@@ -84,7 +70,12 @@ final class ErasureRoutes {
   }
 
   private void eraseBatch(Context context) throws IOException {
-    List<String> subjects = Bodies.read(context, BatchRequest.class).subjects();
+    List<Object> given = Bodies.read(context, BatchRequest.class).subjects();
+    checkArgument(given != null && !given.isEmpty(), "\"subjects\" must list at least one id");
+    List<String> subjects =
+        IntStream.range(0, given.size())
+            .mapToObj(i -> id("Subject number " + (i + 1), given.get(i)))
+            .toList();
     List<EraseResult> results =
         erase(context, subjects.stream().map(subject -> Calls.change(subject, null)).toList());
     List<Acknowledged> items = new ArrayList<>();
@@ -94,6 +85,16 @@ final class ErasureRoutes {
       items.add(new Acknowledged(id, subjects.get(i), result.getGeneration()));
     }
     Bodies.write(context.status(202), new Listing<>(items, null));
+  }
+
+  /** An id sent as a number may have lost digits or leading zeros, and be someone else's now. */
+  private static String id(String what, @Nullable Object given) {
+    if (!(given instanceof String id)) {
+      throw new IllegalArgumentException(what + " is required, as a JSON string");
+    }
+    String flaw = Ids.flaw(id);
+    checkArgument(flaw == null, "%s %s", what, flaw);
+    return id;
   }
 
   private List<EraseResult> erase(Context context, List<SubjectChange> changes) {

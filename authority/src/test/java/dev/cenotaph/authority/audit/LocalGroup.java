@@ -1,0 +1,69 @@
+package dev.cenotaph.authority.audit;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.replication.Machine;
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A group of one, which applies each command as it is submitted unless told to hold it. */
+public final class LocalGroup implements Group {
+  private final Machine machine;
+  private final Queue<Runnable> held = new ArrayDeque<>();
+  private long index;
+  private boolean holding;
+  private volatile boolean down;
+
+  public LocalGroup(Machine machine) throws IOException {
+    this.machine = machine;
+    machine.reset();
+  }
+
+  public void setDown(boolean value) {
+    down = value;
+  }
+
+  synchronized void hold() {
+    holding = true;
+  }
+
+  synchronized void release() {
+    holding = false;
+    while (!held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+
+  synchronized long commands() {
+    return index;
+  }
+
+  @Override
+  public synchronized CompletableFuture<ByteString> submit(ByteString command) {
+    Executor when = holding ? held::add : Runnable::run;
+    return CompletableFuture.runAsync(() -> {}, when)
+        .thenCompose(turn -> catchUp())
+        .thenApply(up -> machine.apply(++index, command));
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp() {
+    return down
+        ? CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException())
+        : CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public boolean caughtUp() {
+    return true;
+  }
+
+  @Override
+  public boolean leads() {
+    return true;
+  }
+}
