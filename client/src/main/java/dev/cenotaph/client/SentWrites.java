@@ -3,6 +3,7 @@ package dev.cenotaph.client;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,16 @@ final class SentWrites {
   /** Whether nothing of the newest batch is answered. Stragglers, such as refusals, don't count. */
   boolean awaitsReply() {
     return highestAnsweredId < newestBatchId && !isEmpty();
+  }
+
+  /** How many batches, up to {@code max}, were sent after the last write that has been answered. */
+  int silentBatches(int max) {
+    Set<Long> silent = byFirstId.tailMap(highestAnsweredId, false).keySet();
+    int count = 0;
+    for (Iterator<Long> ids = silent.iterator(); count < max && ids.hasNext(); ids.next()) {
+      count++;
+    }
+    return count;
   }
 
   boolean everAnswered() {

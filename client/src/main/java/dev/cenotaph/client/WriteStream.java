@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteStream {
   private static final int WORTHWHILE_WRITES = 64;
   private static final int WORTHWHILE_BYTES = 64 << 10;
+  private static final int MAX_LINGERS = 8;
   private static final int MAX_BATCH_WRITES = 2048;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -152,7 +153,13 @@ final class WriteStream {
         && (!on.sent.awaitsReply()
             || queue.size() >= WORTHWHILE_WRITES
             || queuedBytes >= WORTHWHILE_BYTES
-            || nowNanos - queue.element().queuedAtNanos >= lingerNanos);
+            || lingered(on, nowNanos - queue.element().queuedAtNanos));
+  }
+
+  /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
+  private boolean lingered(Call on, long waitedNanos) {
+    return waitedNanos >= lingerNanos
+        && waitedNanos >= lingerNanos * on.sent.silentBatches(MAX_LINGERS);
   }
 
   private void expireQueued(long queuedByNanos, Outcome outcome, List<PendingWrite> ended) {
