@@ -1,0 +1,72 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.protocol.config.StoreKind;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobsTest {
+  private static final Duration LONG = Duration.ofMinutes(1);
+
+  @TempDir Path dir;
+  private TestNode node;
+
+  @BeforeEach
+  void start() throws Exception {
+    node = new TestNode(dir, StoreKind.QUEUE);
+    node.serve(NO_TRIMMING);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    node.close();
+  }
+
+  @Test
+  void waitingTakersEachGetAJobAndACancelledOneGetsNone() throws Exception {
+    node.store().take(1, LONG, LONG).cancel(false);
+    List<CompletableFuture<List<StoredRow>>> takers =
+        Stream.generate(() -> node.store().take(1, LONG, LONG)).limit(50).toList();
+    node.put("ann", 0, 50);
+    assertThat(takers.stream().flatMap(taker -> taker.join().stream()).map(StoredRow::key))
+        .containsExactlyInAnyOrderElementsOf(keys(0, 50));
+    assertThat(node.store().take(1, LONG, Duration.ofMillis(100)).get()).isEmpty();
+  }
+
+  @Test
+  void aWaitingTakerGetsAJobWhoseVisibilityRunsOut() throws Exception {
+    node.put("ann", 0, 1);
+    assertThat(node.store().take(1, Duration.ofMillis(200), Duration.ZERO).get()).hasSize(1);
+    assertThat(node.store().take(1, LONG, LONG).get())
+        .extracting(StoredRow::deliveries)
+        .containsExactly(2);
+  }
+
+  @Test
+  void anAckOutlivesTheDataFolderAndCannotNameAJobYetToCome() throws Exception {
+    node.put("ann", 0, 2);
+    StoredRow first = node.store().take(1, LONG, Duration.ZERO).get().get(0);
+    node.store().ack(List.of(first.offset(), 4L)).get();
+    node.put("bob", 0, 1);
+    node.put("ann", 2, 3);
+    node.close();
+
+    node.erased.add("bob");
+    TestNode.delete(node.layout().data());
+    node.serve(NO_TRIMMING);
+    assertThat(node.store().take(10, LONG, Duration.ZERO).get())
+        .extracting(StoredRow::key)
+        .isEqualTo(keys(1, 3));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.StoreKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LargeValueTest {
+  private static final int PIECE_BYTES = 300_000;
+
+  @TempDir Path dir;
+  private final ByteString large = random(10 * PIECE_BYTES);
+
+  @Test
+  void reachesAReplicaAndSurvivesAnEmptyDataFolder() throws Exception {
+    try (TestNode primary = new TestNode(dir, StoreKind.BLOB);
+        TestNode replica = primary.replica()) {
+      primary.serve(NO_TRIMMING);
+      Value staged = stage(primary);
+      assertThat(staged).isInstanceOf(Value.InFile.class);
+      assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
+      replica.serve(NO_TRIMMING);
+      until(() -> MoreFiles.listFiles(replica.layout().log().resolve("received")).isEmpty());
+      assertThat(holdsIt(replica)).isTrue();
+
+      primary.close();
+      TestNode.delete(primary.layout().data());
+      primary.serve(NO_TRIMMING);
+      assertThat(holdsIt(primary)).isTrue();
+
+      primary.close();
+      TestNode.delete(primary.layout().data());
+      Files.write(primary.layout().writes().resolve("values/1"), new byte[large.size()]);
+      primary.start(NO_TRIMMING);
+      assertThat(primary.awaitLoss()).contains("missing or damaged");
+    }
+  }
+
+  @Test
+  void leavesNothingWhenRefusedOrAbandoned() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.BLOB)) {
+      node.serve(NO_TRIMMING);
+      node.erased.add("bob");
+      assertThat(node.write("bob", "scan", stage(node))).isEqualTo(TestNode.REFUSED);
+      assertThat(node.write("ann", "a key", stage(node)).name()).isEqualTo("INVALID");
+      try (Upload abandoned = node.store().upload()) {
+        abandoned.append(large);
+      }
+      until(() -> MoreFiles.listFiles(node.layout().staging()).isEmpty());
+      assertThat(node.layout().writes().resolve("values")).isEmptyDirectory();
+      assertThat(node.store().status().durableOffset()).isZero();
+    }
+  }
+
+  @Test
+  void isTurnedAwayOutsideABlobStore() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.KEY_VALUE)) {
+      node.serve(NO_TRIMMING);
+      assertThat(node.write("ann", "k", new Value.InMemory(large)).name()).isEqualTo("TOO_LARGE");
+      try (Upload upload = node.store().upload()) {
+        assertThat(upload.append(large.substring(0, Limits.VALUE_BYTES))).isTrue();
+        assertThat(upload.append(large.substring(0, 1))).isFalse();
+        assertThat(node.write("ann", "k", upload.finish())).isEqualTo(TestNode.ACCEPTED);
+      }
+    }
+  }
+
+  private Value stage(TestNode node) throws IOException {
+    try (Upload upload = node.store().upload()) {
+      for (int at = 0; at < large.size(); at += PIECE_BYTES) {
+        assertThat(upload.append(large.substring(at, at + PIECE_BYTES))).isTrue();
+      }
+      return upload.finish();
+    }
+  }
+
+  private boolean holdsIt(TestNode node) throws Exception {
+    return node.store()
+        .read((engine, filter) -> engine.get("ann", "scan", filter).orElseThrow().value().load())
+        .get()
+        .equals(large);
+  }
+
+  private static ByteString random(int size) {
+    byte[] bytes = new byte[size];
+    new Random(1).nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+}

@@ -1,0 +1,212 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.EAGER_TRIMMING;
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.copy;
+import static dev.cenotaph.store.TestNode.delete;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.text;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.Folders;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a primary makes of the folders that it finds. */
+class RecoveryTest {
+  @TempDir Path dir;
+  private TestNode node;
+
+  @BeforeEach
+  void create() {
+    node = new TestNode(dir, StoreKind.KEY_VALUE);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOldOrEmptyDataFolderRollsForwardWithoutTheErased(StoreKind kind) throws Exception {
+    node = new TestNode(dir, kind);
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 10);
+    node.close();
+    copy(node.layout().data(), dir.resolve("old"));
+    node.serve(NO_TRIMMING);
+    node.put("bob", 0, 7);
+    node.put("ann", 10, 30);
+    node.close();
+    node.erased.add("bob");
+
+    copy(dir.resolve("old"), node.layout().data());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 30));
+    assertThat(node.store().count("bob").get()).isZero();
+    assertThat(node.store().status().replayedRecords()).isEqualTo(20);
+    assertThat(node.store().status().replayRefusedRecords()).isEqualTo(7);
+    node.close();
+
+    delete(node.layout().data());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 30));
+    assertThat(node.store().count("bob").get()).isZero();
+  }
+
+  @Test
+  void restoreRewindsToTheNewestBackupAndTheLogBringsBackTheRest() throws Exception {
+    assertThatThrownBy(() -> Restore.newest(node.config())).hasMessage("main-0 has no backup");
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+    node.store().backup().get();
+    node.put("ann", 5, 10);
+    BackupInfo newest = node.store().backup().get();
+    node.put("ann", 10, 14);
+    node.close();
+
+    assertThat(Restore.newest(node.config())).isEqualTo(newest);
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 14));
+    assertThat(node.store().status().replayedRecords()).isEqualTo(4);
+  }
+
+  @Test
+  void theLogStaysBoundedAndAFolderOlderThanItsStartReseeds() throws Exception {
+    node.serve(EAGER_TRIMMING);
+    node.put("ann", 0, 1);
+    node.close();
+    copy(node.layout().data(), dir.resolve("old"));
+    node.serve(EAGER_TRIMMING);
+    for (int rows = 1; rows < 601; rows += 150) {
+      node.put("ann", rows, rows + 150);
+      node.store().backup().get();
+    }
+    until(() -> node.store().status().logStartOffset() > 400);
+    node.put("ann", 601, 610);
+    node.close();
+    assertThat(MoreFiles.listFiles(node.layout().backups())).hasSize(2);
+
+    copy(dir.resolve("old"), node.layout().data());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 610));
+    node.close();
+
+    // The older of the retained backups can roll forward too.
+    delete(node.layout().data());
+    delete(MoreFiles.listFiles(node.layout().backups()).stream().max(Path::compareTo).get());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 610));
+    node.close();
+
+    delete(node.layout().data());
+    delete(node.layout().backups());
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("no backup covers the gap");
+  }
+
+  @Test
+  void aGrowingLogIsBackedUpAndTrimmedUnasked() throws Exception {
+    node.serve(EAGER_TRIMMING);
+    node.put("ann", 0, 300);
+    until(() -> node.store().status().logStartOffset() > 0);
+    assertThat(MoreFiles.listFiles(node.layout().backups())).isNotEmpty();
+  }
+
+  @Test
+  void aLostLogKeepsTheNodeOutUntilItIsPutBack() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+    node.close();
+    Files.move(node.layout().writes(), dir.resolve("kept"));
+
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("is missing");
+    assertThat(node.write("ann", "k", text("v")).name()).isEqualTo("OVERLOADED");
+    assertThatThrownBy(() -> node.keysOf("ann")).hasMessageContaining("may be lost");
+    assertThatThrownBy(() -> node.store().backup().get()).hasMessageContaining("not caught up");
+    node.close();
+
+    Files.move(dir.resolve("kept"), node.layout().writes());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+    assertThatThrownBy(() -> node.store().acceptLoss().get())
+        .hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aLogBehindTheDataKeepsTheNodeOutUntilTheLossIsAccepted() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+    node.close();
+    copy(node.layout().writes(), dir.resolve("old"));
+    node.serve(NO_TRIMMING);
+    node.put("ann", 5, 10);
+    node.close();
+    copy(dir.resolve("old"), node.layout().writes());
+
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("holds records that the log does not");
+    node.store().acceptLoss().get();
+    node.awaitServing();
+    node.put("ann", 10, 12);
+    node.close();
+
+    delete(node.layout().data());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 12));
+  }
+
+  @Test
+  void acceptingADamagedLogKeepsAllThatCameBeforeTheDamage() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 60);
+    node.close();
+    delete(node.layout().data());
+    for (Path file : Folders.walk(node.layout().writes())) {
+      if (file.toString().endsWith(".log")) {
+        String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            file, bytes.replace("0004100041", "xxxxxxxxxx"), StandardCharsets.ISO_8859_1);
+      }
+    }
+
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("is damaged at byte");
+    node.store().acceptLoss().get();
+    node.awaitServing();
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 41));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatHasLostEveryFolderDoesNotPassForNew(StoreKind kind) throws Exception {
+    node = new TestNode(dir, kind);
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+    node.close();
+    delete(dir.resolve("main-0"));
+
+    for (int start = 0; start < 2; start++) {
+      node.close();
+      node.start(NO_TRIMMING);
+      assertThat(node.awaitLoss()).contains("has run before");
+    }
+    node.store().acceptLoss().get();
+    node.awaitServing();
+    node.put("ann", 5, 7);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(5, 7));
+  }
+}

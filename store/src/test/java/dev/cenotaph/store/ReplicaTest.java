@@ -1,0 +1,186 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.EAGER_TRIMMING;
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.copy;
+import static dev.cenotaph.store.TestNode.delete;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.text;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.ManagedChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ReplicaTest {
+  @TempDir Path dir;
+  private TestNode primary;
+  private TestNode replica;
+
+  private void startBoth(StoreKind kind) throws Exception {
+    primary = new TestNode(dir, kind);
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 0, 10);
+    replica = primary.replica();
+    replica.serve(NO_TRIMMING);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    replica.close();
+    primary.close();
+  }
+
+  @Test
+  void followsAcrossAPrimarysRestartAndServesMeanwhile() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 10));
+    assertThat(replica.write("ann", "k", text("v")).name()).isEqualTo("READ_ONLY");
+
+    primary.close();
+    until(() -> replica.store().status().notFollowing() != null);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 10));
+
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 10, 20);
+    primary.write("ann", "00000", null);
+    replica.awaitCaughtUpWith(primary);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(1, 20));
+    assertThat(replica.store().status().replayedRecords()).isEqualTo(21);
+    assertThat(replica.store().status().replicaLagMs()).isZero();
+  }
+
+  @Test
+  void aRestoredReplicaReplaysTheLogThroughItsGate() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    replica.store().backup().get();
+    primary.put("bob", 0, 8);
+    primary.put("ann", 10, 15);
+    replica.awaitCaughtUpWith(primary);
+    assertThat(replica.store().count("bob").get()).isEqualTo(8);
+    replica.close();
+
+    primary.erased.add("bob");
+    Restore.newest(replica.config());
+    replica.serve(NO_TRIMMING);
+    assertThat(replica.store().count("bob").get()).isZero();
+    assertThat(replica.store().status().replayRefusedRecords()).isEqualTo(8);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 15));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReplicaBehindTheLogsStartSeedsItself(StoreKind kind) throws Exception {
+    startBoth(kind);
+    replica.close();
+    primary.close();
+    primary.serve(EAGER_TRIMMING);
+    primary.put("ann", 10, 200);
+    until(() -> primary.store().status().logStartOffset() > 10);
+    primary.put("ann", 200, 205);
+
+    replica.serve(NO_TRIMMING);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 205));
+    assertThat(replica.store().status().replayedRecords()).isLessThan(195);
+  }
+
+  @Test
+  void withItsPrimaryDownItServesFromItsOwnDiskButNotFromAnOlderOne() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    replica.close();
+    copy(replica.layout().data(), dir.resolve("old"));
+    primary.put("ann", 10, 20);
+    replica.serve(EAGER_TRIMMING);
+    Path reached = replica.layout().log().resolve("reached.json");
+    until(() -> Files.exists(reached) && Files.readString(reached).contains(":20}"));
+    replica.close();
+    primary.close();
+
+    replica.serve(NO_TRIMMING);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 20));
+    replica.close();
+
+    copy(dir.resolve("old"), replica.layout().data());
+    replica.start(NO_TRIMMING);
+    Awaitility.await()
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> replica.store().status().notServing() != null);
+    primary.serve(NO_TRIMMING);
+    replica.awaitServing();
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 20));
+  }
+
+  @Test
+  void itKeepsItsRowsRatherThanFollowAPrimaryThatWasRolledBackWhole() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    primary.close();
+    copy(dir.resolve("main-0"), dir.resolve("old"));
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 10, 15);
+    replica.awaitCaughtUpWith(primary);
+    replica.close();
+    primary.close();
+    copy(dir.resolve("old"), dir.resolve("main-0"));
+    primary.serve(NO_TRIMMING);
+    primary.put("bob", 0, 20);
+
+    replica.start(NO_TRIMMING);
+    until(() -> String.valueOf(replica.store().status().notFollowing()).contains("holds records"));
+    assertThat(replica.store().status().appliedOffset()).isEqualTo(15);
+    replica.close();
+
+    delete(replica.layout().data());
+    replica.serve(NO_TRIMMING);
+    assertThat(replica.keysOf("bob")).isEqualTo(keys(0, 20));
+  }
+
+  @Test
+  void aServingReplicaReseedsWhenItsPrimaryAcceptsALoss() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    primary.store().backup().get();
+    primary.put("ann", 10, 15);
+    replica.awaitCaughtUpWith(primary);
+    primary.close();
+    delete(primary.layout().data());
+    delete(primary.layout().writes());
+    primary.start(NO_TRIMMING);
+    primary.awaitLoss();
+    primary.store().acceptLoss().get();
+    primary.awaitServing();
+    primary.put("bob", 0, 3);
+
+    replica.awaitCaughtUpWith(primary);
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 10));
+    assertThat(replica.keysOf("bob")).isEqualTo(keys(0, 3));
+  }
+
+  @Test
+  void aNodeThatIsNoReplicaOfThisOneCannotReadItsLogOrBackups() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    NodeConfig config = primary.config();
+    ManagedChannel channel = Channels.peer(config, config.self().rpc());
+    try {
+      var stub = ReplicationGrpc.newBlockingStub(channel);
+      Position start = Position.getDefaultInstance();
+      assertThatThrownBy(() -> stub.follow(start).next()).hasMessageContaining("PERMISSION_DENIED");
+      assertThatThrownBy(() -> stub.seed(start).next()).hasMessageContaining("PERMISSION_DENIED");
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+}

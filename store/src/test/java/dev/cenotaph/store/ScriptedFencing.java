@@ -1,0 +1,95 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Gate;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.store.data.Fencing;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+
+/**
+ * Stands in for the participant and the authority: it refuses a set of subjects, and never sweeps.
+ */
+final class ScriptedFencing implements Fencing, Gate {
+  private final ThreadLoop loop = new ThreadLoop("gate");
+  private final Set<String> erased;
+  private final long incarnation;
+  private volatile boolean open;
+
+  ScriptedFencing(Set<String> erased, long incarnation) {
+    this.erased = erased;
+    this.incarnation = incarnation;
+  }
+
+  @Override
+  public <W extends Claim> void write(Writes<W> batch) {
+    loop.execute(
+        () -> {
+          if (!open) {
+            batch.turnAway(batch.writes(), "closed");
+            return;
+          }
+          batch.writes().stream()
+              .filter(write -> erased.contains(write.subject()))
+              .forEach(write -> batch.refuse(write, Refused.getDefaultInstance()));
+          List<W> live = live(batch.writes());
+          if (!live.isEmpty()) {
+            batch.admit(live, erased.size());
+          }
+        });
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
+    if (!open) {
+      return CompletableFuture.failedFuture(
+          new GateClosedException(GateClosedException.Kind.UNVERIFIED, "closed"));
+    }
+    ReadFilter filter = subject -> erased.contains(subject) ? Long.MAX_VALUE : 0;
+    return CompletableFuture.completedFuture(filter).thenComposeAsync(work, loop);
+  }
+
+  @Override
+  public <W extends Claim> CompletableFuture<Void> replay(
+      List<W> records, long fencePosition, Function<List<W>, CompletionStage<?>> apply) {
+    return CompletableFuture.completedFuture(records)
+        .thenComposeAsync(all -> apply.apply(live(all)).thenRun(() -> {}), loop);
+  }
+
+  private <W extends Claim> List<W> live(List<W> claims) {
+    return claims.stream().filter(claim -> !erased.contains(claim.subject())).toList();
+  }
+
+  @Override
+  public Gate gate() {
+    return this;
+  }
+
+  @Override
+  public Condition condition() {
+    return open ? Condition.SERVING : Condition.STARTING;
+  }
+
+  @Override
+  public long incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void open() {
+    open = true;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,215 @@
+package dev.cenotaph.store;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.data.Folders;
+import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.Tuning;
+import io.grpc.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+
+/** A store node in this JVM, with real files, engine and replication, and a scripted gate. */
+final class TestNode implements AutoCloseable {
+  static final Tuning NO_TRIMMING =
+      new Tuning(8192, Long.MAX_VALUE, Long.MAX_VALUE, Duration.ofHours(1), Long.MAX_VALUE);
+  static final Tuning EAGER_TRIMMING = new Tuning(8192, 32 << 10, 0, Duration.ZERO, 1);
+  static final Outcome ACCEPTED = new Outcome("accepted");
+  static final Outcome REFUSED = new Outcome("refused");
+
+  record Outcome(String name) {}
+
+  final Set<String> erased;
+  private final Path dir;
+  private final String store;
+  private final StoreKind kind;
+  private final AtomicInteger primaryPort;
+  private final AtomicInteger incarnations = new AtomicInteger();
+  private StoreNode node;
+  private Server server;
+
+  /** A primary named "main". */
+  TestNode(Path dir, StoreKind kind) {
+    this(dir, "main", kind, ConcurrentHashMap.newKeySet(), new AtomicInteger());
+  }
+
+  private TestNode(Path dir, String store, StoreKind kind, Set<String> erased, AtomicInteger port) {
+    this.dir = dir;
+    this.store = store;
+    this.kind = kind;
+    this.erased = erased;
+    primaryPort = port;
+  }
+
+  /** The replica of this primary, which must have started once so that its port is known. */
+  TestNode replica() {
+    return new TestNode(dir, "copy", kind, erased, primaryPort);
+  }
+
+  NodeConfig config() {
+    var stores =
+        List.of(new StoreSpec("main", kind, 1, null), new StoreSpec("copy", kind, 1, "main"));
+    List<NodeSpec> nodes = new ArrayList<>();
+    List<Grant> grants = new ArrayList<>();
+    for (StoreSpec spec : stores) {
+      String name = spec.nodeName(0);
+      String data = dir.resolve(name).resolve("data").toString();
+      nodes.add(
+          new NodeSpec(name, spec.name(), 0, "", "127.0.0.1:" + primaryPort, List.of(), data, ""));
+      grants.add(Grant.of(name, Role.NODE, name));
+    }
+    String name = store + "-0";
+    Path home = dir.resolve(name);
+    var folders = new NodeConfig.Folders(home + "/log", home + "/backups", home + "/spool");
+    var cluster = new ClusterMap("test", stores, nodes);
+    return new NodeConfig(
+        NodeConfig.FORMAT, name, cluster, "127.0.0.1", name, grants, null, folders);
+  }
+
+  Layout layout() {
+    return Layout.of(config());
+  }
+
+  StoreNode store() {
+    return node;
+  }
+
+  void start(Tuning tuning) throws IOException {
+    node =
+        new StoreNode(
+            config(),
+            tuning,
+            engine -> new ScriptedFencing(erased, incarnations.incrementAndGet()));
+    if (!node.services().isEmpty()) {
+      server = Servers.start(config(), new Grants(config().grants()), node.services());
+      primaryPort.set(server.getPort());
+    }
+  }
+
+  void serve(Tuning tuning) throws IOException {
+    start(tuning);
+    awaitServing();
+  }
+
+  void awaitServing() {
+    until(() -> node.status().notServing() == null);
+  }
+
+  /** Waits until the node says that writes are lost, and returns what it says. */
+  String awaitLoss() {
+    until(() -> String.valueOf(node.status().notServing()).contains("may be lost"));
+    return node.status().notServing();
+  }
+
+  void awaitCaughtUpWith(TestNode primary) {
+    long end = primary.node.status().durableOffset();
+    until(() -> node.status().appliedOffset() >= end && node.status().notServing() == null);
+  }
+
+  @Override
+  public void close() throws Exception {
+    if (server != null) {
+      server.shutdownNow().awaitTermination();
+      server = null;
+    }
+    if (node != null) {
+      node.close();
+      node = null;
+    }
+  }
+
+  Outcome write(String subject, String key, Value value) throws Exception {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    node.write(
+        List.of(new Write(0, subject, 1, key, value)),
+        new Outcomes() {
+          @Override
+          public void accepted(List<Write> writes) {
+            outcome.complete(ACCEPTED);
+          }
+
+          @Override
+          public void refused(Write write, Refused refused) {
+            outcome.complete(REFUSED);
+          }
+
+          @Override
+          public void turnedAway(List<Write> writes, TurnedAway why) {
+            outcome.complete(new Outcome(why.getCause().name()));
+          }
+        });
+    return outcome.get(60, SECONDS);
+  }
+
+  /** Writes the subject's rows with the {@link #keys} of this range, one frame each. */
+  void put(String subject, int from, int to) throws Exception {
+    for (String key : keys(from, to)) {
+      Outcome outcome = write(subject, key, text(key.repeat(100)));
+      if (!outcome.equals(ACCEPTED)) {
+        throw new AssertionError(key + " was " + outcome);
+      }
+    }
+  }
+
+  List<String> keysOf(String subject) throws Exception {
+    Page page =
+        node.read((engine, filter) -> engine.list(subject, "", 1000, filter)).get(60, SECONDS);
+    return page.rows().stream().map(row -> row.key()).sorted().toList();
+  }
+
+  static List<String> keys(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> "%05d".formatted(i)).toList();
+  }
+
+  static Value text(String value) {
+    return new Value.InMemory(ByteString.copyFromUtf8(value));
+  }
+
+  static void until(Callable<Boolean> condition) {
+    Awaitility.await()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(Duration.ofMinutes(1))
+        .until(condition);
+  }
+
+  static void delete(Path folder) throws IOException {
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Makes {@code to} a copy of a stopped node's folder. */
+  static void copy(Path from, Path to) throws IOException {
+    if (Files.exists(to)) {
+      delete(to);
+    }
+    for (Path path : Folders.walk(from)) {
+      Files.copy(path, to.resolve(from.relativize(path)));
+    }
+  }
+}

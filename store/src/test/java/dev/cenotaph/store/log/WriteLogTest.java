@@ -1,0 +1,307 @@
+package dev.cenotaph.store.log;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Value;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteLogTest {
+  private static final long SEGMENT_BYTES = 4096;
+
+  @TempDir Path dir;
+  private Path folder;
+  private final List<Change> synced = new CopyOnWriteArrayList<>();
+
+  private record Batch(
+      int size, long fencePosition, LongFunction<Change> records, CompletableFuture<Void> durable)
+      implements Append {
+    @Override
+    public Change record(int index, long offset) {
+      return records.apply(offset);
+    }
+
+    @Override
+    public void synced(CompletableFuture<Void> applied) {
+      durable.complete(null);
+    }
+  }
+
+  @BeforeEach
+  void create() throws IOException {
+    folder = dir.resolve("writes");
+    WriteLog.create(folder, WriteLog.newHistory(0));
+  }
+
+  @Test
+  void everyKindOfRecordComesBackAcrossSegmentsAndRestarts() throws IOException {
+    Random random = new Random(1);
+    for (int start = 0; start < 4; start++) {
+      try (WriteLog log = begin()) {
+        for (int i = 0; i < 100; i++) {
+          append(
+              log,
+              1 + random.nextInt(5),
+              offset ->
+                  switch (random.nextInt(4)) {
+                    case 0 -> new Change.Ack(offset, random.nextLong() >>> 1);
+                    case 1 -> new Change.Delete(offset, "../x", 3, "a/b%");
+                    default -> put(offset, random.nextInt(300));
+                  });
+        }
+      }
+    }
+    assertThat(segments()).hasSizeGreaterThan(4);
+    assertThat(read(new WriteLog(folder), 0)).hasSizeGreaterThan(400).isEqualTo(synced);
+  }
+
+  @Test
+  void aFrameKeepsTheHighestFencePositionSoFar() throws IOException {
+    try (WriteLog log = begin();
+        LogReader reader = log.readAfter(0)) {
+      for (long fencePosition : new long[] {7, 0, 9}) {
+        var batch = new Batch(1, fencePosition, at -> put(at, 1), new CompletableFuture<>());
+        log.append(batch);
+        batch.durable().join();
+      }
+      assertThat(reader.read()).extracting(Frame::fencePosition).containsExactly(7L, 7L, 9L);
+    }
+  }
+
+  @Test
+  void aBatchLargerThanAFrameIsAnsweredOnlyWhenAllOfItIsSynced() throws IOException {
+    try (WriteLog log = begin()) {
+      append(log, 9, offset -> put(offset, 1 << 20));
+      assertThat(log.durableOffset()).isEqualTo(9);
+      assertThat(read(log, 0)).isEqualTo(synced);
+    }
+  }
+
+  @Test
+  void anyTearInTheLastFrameCostsOnlyThatFrame() throws IOException {
+    Random random = new Random(2);
+    for (int round = 0; round < 40; round++) {
+      try (WriteLog log = begin()) {
+        append(log, 2, offset -> put(offset, 50));
+        append(log, 3, offset -> put(offset, 200));
+      }
+      Located last = locate(synced.size());
+      // A power cut may keep any part of an unsynced write, the later part without the earlier too.
+      int length = SegmentFile.FRAME_HEADER_BYTES + last.header().length();
+      long cut = last.header().position() + 1 + random.nextInt(length - 1);
+      try (FileChannel file = FileChannel.open(last.file(), WRITE)) {
+        switch (round % 3) {
+          case 0 -> file.truncate(cut);
+          case 1 -> file.write(ByteBuffer.allocate(length), cut);
+          default ->
+              file.write(
+                  ByteBuffer.allocate((int) (cut - last.header().position())),
+                  last.header().position());
+        }
+      }
+      synced.subList(synced.size() - 3, synced.size()).clear();
+      WriteLog log = new WriteLog(folder);
+      log.checkTail();
+      assertThat(read(log, 0)).as("round %d", round).isEqualTo(synced);
+    }
+  }
+
+  @Test
+  void aTornValueThatHoldsAnotherLogsFramesIsStillOnlyATear() throws IOException {
+    fill(3);
+    ByteString frames = ByteString.copyFrom(Files.readAllBytes(locate(1).file()));
+    folder = dir.resolve("second");
+    WriteLog.create(folder, WriteLog.newHistory(0));
+    try (WriteLog log = begin()) {
+      append(
+          log,
+          SegmentFile.ALIGNMENT,
+          offset ->
+              new Change.Put(offset, "s".repeat((int) offset), 1, "k", new Value.InMemory(frames)));
+    }
+    flip(locate(1), 0);
+    WriteLog log = new WriteLog(folder);
+    log.checkTail();
+    assertThat(log.durableOffset()).isZero();
+  }
+
+  @Test
+  void damageToAnyByteBeforeTheLastFrameIsReportedAndNeverCutOff() throws IOException {
+    try (WriteLog log = begin(1 << 20)) {
+      for (int i = 0; i < 50; i++) {
+        append(log, 1, offset -> put(offset, 10));
+      }
+    }
+    Located victim = locate(49);
+    byte[] before = Files.readAllBytes(victim.file());
+    for (int at = 0; at < SegmentFile.FRAME_HEADER_BYTES + victim.header().length(); at++) {
+      flip(victim, at);
+      assertThatThrownBy(() -> begin().close()).isInstanceOf(LogDamagedException.class);
+      flip(victim, at);
+      assertThat(Arrays.equals(Files.readAllBytes(victim.file()), before)).isTrue();
+    }
+  }
+
+  @Test
+  void damageInAnOlderSegmentStopsAReaderAfterTheSoundFrames() throws IOException {
+    fill(300);
+    flip(locate(20), SegmentFile.FRAME_HEADER_BYTES + 5);
+    try (WriteLog log = begin();
+        LogReader reader = log.readAfter(0)) {
+      assertThat(reader.read()).hasSize(19);
+      assertThatThrownBy(reader::read).isInstanceOf(LogDamagedException.class);
+      assertThat(read(log, 20)).isEqualTo(synced.subList(20, 300));
+    }
+  }
+
+  @Test
+  void aMissingSegmentIsReported() throws IOException {
+    fill(300);
+    Files.delete(segments().get(1));
+    assertThatThrownBy(() -> new WriteLog(folder)).hasMessageContaining("missing a segment");
+  }
+
+  @Test
+  void anUnknownFormatIsAClearError() throws IOException {
+    try (FileChannel file = FileChannel.open(segments().get(0), WRITE)) {
+      file.write(ByteBuffer.allocate(4).putInt(0, 2), 4);
+    }
+    assertThatThrownBy(() -> new WriteLog(folder)).hasMessageContaining("format 1, not 2");
+  }
+
+  @Test
+  void droppingSegmentsKeepsEveryLaterRecordAtItsOffset() throws IOException {
+    fill(300);
+    try (WriteLog log = begin()) {
+      log.dropThrough(200, Long.MAX_VALUE);
+      assertThat(log.startOffset()).isZero();
+      log.dropThrough(200, 0);
+      assertThat(log.startOffset()).isBetween(1L, 200L);
+      assertThatThrownBy(() -> read(log, 0)).isInstanceOf(LogTrimmedException.class);
+      assertThat(log.fit(LogMarker.NONE)).isEqualTo(WriteLog.Fit.TOO_OLD);
+    }
+    assertThat(read(new WriteLog(folder), 200)).isEqualTo(synced.subList(200, 300));
+  }
+
+  @Test
+  void anOldCopyOfTheLogIsADifferentHistoryEvenOnceItHasGrownPastTheMarker() throws IOException {
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    LogMarker copied;
+    LogMarker later;
+    try (WriteLog log = begin()) {
+      append(log, 5, offset -> put(offset, 10));
+      copied = new LogMarker(log.epochId(), 5);
+    }
+    for (Path file : MoreFiles.listFiles(folder)) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    try (WriteLog log = begin()) {
+      append(log, 5, offset -> put(offset, 10));
+      later = new LogMarker(log.epochId(), 10);
+    }
+    folder = copy;
+    try (WriteLog log = begin()) {
+      append(log, 20, offset -> put(offset, 10));
+      assertThat(log.fit(copied)).isEqualTo(WriteLog.Fit.FOLLOWS);
+      assertThat(log.fit(later)).isEqualTo(WriteLog.Fit.DIVERGED);
+      assertThat(log.fit(new LogMarker(copied.logId(), 10))).isEqualTo(WriteLog.Fit.DIVERGED);
+    }
+  }
+
+  private WriteLog begin() throws IOException {
+    return begin(SEGMENT_BYTES);
+  }
+
+  private WriteLog begin(long segmentBytes) throws IOException {
+    WriteLog log = new WriteLog(folder);
+    log.begin(
+        (changes, through) -> {
+          synced.addAll(changes);
+          return CompletableFuture.completedFuture(null);
+        },
+        segmentBytes);
+    return log;
+  }
+
+  private void fill(int frames) throws IOException {
+    try (WriteLog log = begin()) {
+      for (int i = 0; i < frames; i++) {
+        append(log, 1, offset -> put(offset, 100));
+      }
+    }
+  }
+
+  private static void append(WriteLog log, int size, LongFunction<Change> records) {
+    var batch = new Batch(size, 0, records, new CompletableFuture<>());
+    log.append(batch);
+    batch.durable().join();
+  }
+
+  private static Change put(long offset, int valueBytes) {
+    Value value = new Value.InMemory(ByteString.copyFromUtf8("v".repeat(valueBytes)));
+    return new Change.Put(offset, "s" + offset, 1, "k", value);
+  }
+
+  private static List<Change> read(WriteLog log, long after) throws IOException {
+    List<Change> changes = new ArrayList<>();
+    try (LogReader reader = log.readAfter(after)) {
+      for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
+        for (Frame frame : frames) {
+          Records.decode(frame, log.valueFiles(), changes);
+        }
+      }
+    }
+    return changes;
+  }
+
+  private List<Path> segments() throws IOException {
+    return MoreFiles.listFiles(folder).stream()
+        .filter(file -> file.toString().endsWith(".log"))
+        .sorted()
+        .toList();
+  }
+
+  private record Located(Path file, SegmentFile.Header header) {}
+
+  private Located locate(long offset) throws IOException {
+    for (long sequence = 1; ; sequence++) {
+      try (SegmentFile file = SegmentFile.open(folder, History.read(folder).logId(), sequence)) {
+        SegmentFile.Header header = file.header(SegmentFile.FIRST_FRAME);
+        for (; header != null; header = file.header(header.end())) {
+          if (header.last() >= offset) {
+            return new Located(SegmentFile.path(folder, sequence), header);
+          }
+        }
+      }
+    }
+  }
+
+  private static void flip(Located frame, int at) throws IOException {
+    try (FileChannel file = FileChannel.open(frame.file(), READ, WRITE)) {
+      ByteBuffer one = ByteBuffer.allocate(1);
+      long position = frame.header().position() + at;
+      file.read(one, position);
+      file.write(one.put(0, (byte) ~one.get(0)).rewind(), position);
+    }
+  }
+}
