@@ -190,11 +190,12 @@ public final class Session implements Closeable {
     return parts.backups().take(engine, new LogMarker(epochId, applier.offset()));
   }
 
-  /** Whatever feeds the replayer must have stopped. */
+  /** Checkpoints every acknowledged write. Whatever feeds the replayer must have stopped. */
   @Override
   public void close() throws IOException {
     closed = true;
     fencing.close();
+    applier.caughtUp().join();
     engineLoop.close();
     readers.shutdown();
     Uninterruptibles.awaitTerminationUninterruptibly(readers);

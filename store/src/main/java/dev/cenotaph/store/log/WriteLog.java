@@ -58,15 +58,20 @@ public final class WriteLog implements Closeable {
     DurableFiles.rename(draft, folder);
   }
 
-  /** Fails if synced records are missing from the end. Those before them can still be read. */
-  public void checkTail() throws LogDamagedException {
-    if (tail.damage() != null) {
-      throw tail.damage();
-    }
-    if (tail.offset() < history.newest().after()) {
-      throw new LogDamagedException(
+  /** Why synced records are missing from the end, if they are. Those before can still be read. */
+  public @Nullable LogDamagedException tailDamage() {
+    if (tail.damage() == null && tail.offset() < history.newest().after()) {
+      return new LogDamagedException(
           "%s ends at offset %d, but once reached %d"
               .formatted(folder, tail.offset(), history.newest().after()));
+    }
+    return tail.damage();
+  }
+
+  public void checkTail() throws LogDamagedException {
+    LogDamagedException damage = tailDamage();
+    if (damage != null) {
+      throw damage;
     }
   }
 

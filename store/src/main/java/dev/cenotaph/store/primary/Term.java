@@ -41,11 +41,10 @@ final class Term implements Closeable {
       stayOut(lost.why());
     }
     if (log != null) {
-      try {
+      // A damaged log is left as it is, and replayed as far as it goes.
+      if (log.tailDamage() == null) {
         log.begin(session.applier(), parts.tuning().segmentBytes());
         session.follow(log.epochId());
-      } catch (LogDamagedException e) {
-        LOG.warn("Rolling forward as far as the log's damage");
       }
       roller.setDaemon(true);
       roller.start();

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 final class Follower implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final Duration RETRY = Duration.ofMillis(100);
-  private static final Duration RETRY_AFTER_DISK_ERROR = Duration.ofSeconds(5);
+  private static final Duration SLOW_RETRY = Duration.ofSeconds(5);
 
   private final Parts parts;
   private final Session session;
@@ -103,6 +103,8 @@ final class Follower implements Closeable {
         try {
           channel.resetConnectBackoff();
           if (!follow()) {
+            // Each attempt may cost the primary a backup.
+            pause = SLOW_RETRY;
             fetchBackup();
             seeded = true;
             return;
@@ -114,7 +116,7 @@ final class Follower implements Closeable {
         report(e.getStatus().getCode() + ": " + e.getStatus().getDescription());
       } catch (IOException e) {
         report(e.toString());
-        pause = RETRY_AFTER_DISK_ERROR;
+        pause = SLOW_RETRY;
       } catch (CancellationException e) {
         return;
       }
