@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The index of the segment that is being written. It is a few flat arrays, because an object or two
@@ -25,20 +26,17 @@ final class MemoryIndex implements Index {
   /** Open addressing. A slot holds half the hash and one more than the subject's latest run. */
   private long[] slots = new long[64];
 
-  private long[] runs = new long[0];
-  private int runCount;
+  private final PagedLongs runs = new PagedLongs();
   private byte[] names = new byte[0];
   private int namesEnd;
 
   /** Each run's places lie together. A full run moves to the end, into twice the room. */
-  private long[] places = new long[0];
+  private final PagedLongs places = new PagedLongs();
 
-  private int placesEnd;
-  private long[] marks = new long[0];
-  private int markCount;
+  private final PagedLongs marks = new PagedLongs();
 
   synchronized void add(byte[] subject, long generation, long offset, long place) {
-    if (2 * runCount >= slots.length) {
+    if (2 * runCount() >= slots.length) {
       doubleSlots();
     }
     long hash = Index.hash(subject);
@@ -51,11 +49,11 @@ final class MemoryIndex implements Index {
       run = startRun(hash, subject, generation, run);
       slots[slot] = hash << Integer.SIZE | (run + 1);
     }
-    extend(run * RUN_LONGS, place);
+    extend(run, place);
     if (Place.ordinal(place) % ROWS_PER_MARK == 0) {
-      marks = withRoom(marks, 2 * markCount + 2);
-      marks[2 * markCount] = offset;
-      marks[2 * markCount++ + 1] = place;
+      int at = marks.grow(2);
+      marks.set(at, offset);
+      marks.set(at + 1, place);
     }
   }
 
@@ -76,17 +74,16 @@ final class MemoryIndex implements Index {
 
   @Override
   public synchronized long placeNear(long offset) {
-    long[] known = marks;
-    return Index.search(i -> known[i], markCount, offset);
+    return Index.search(marks::get, marks.length() / 2, offset);
   }
 
   synchronized long[] marks() {
-    return Arrays.copyOf(marks, 2 * markCount);
+    return IntStream.range(0, marks.length()).mapToLong(marks::get).toArray();
   }
 
   /** Runs are numbered in the order in which they began. */
   synchronized int runCount() {
-    return runCount;
+    return runs.length() / RUN_LONGS;
   }
 
   synchronized long hash(int run) {
@@ -98,7 +95,7 @@ final class MemoryIndex implements Index {
   }
 
   private long field(int run, int field) {
-    return runs[run * RUN_LONGS + field];
+    return runs.get(run * RUN_LONGS + field);
   }
 
   private int runIn(int slot) {
@@ -115,32 +112,33 @@ final class MemoryIndex implements Index {
   }
 
   private int startRun(long hash, byte[] subject, long generation, int earlier) {
-    int at = runCount * RUN_LONGS;
-    runs = withRoom(runs, at + RUN_LONGS);
-    runs[at + HASH] = hash;
-    runs[at + GENERATION] = generation;
-    runs[at + NAME_AT] = namesEnd;
-    runs[at + NAME_LENGTH] = subject.length;
-    runs[at + EARLIER_RUN] = earlier;
+    int at = runs.grow(RUN_LONGS);
+    runs.set(at + HASH, hash);
+    runs.set(at + GENERATION, generation);
+    runs.set(at + NAME_AT, namesEnd);
+    runs.set(at + NAME_LENGTH, subject.length);
+    runs.set(at + EARLIER_RUN, earlier);
     if (namesEnd + subject.length > names.length) {
       names = Arrays.copyOf(names, 2 * namesEnd + subject.length);
     }
     System.arraycopy(subject, 0, names, namesEnd, subject.length);
     namesEnd += subject.length;
-    return runCount++;
+    return at / RUN_LONGS;
   }
 
-  private void extend(int runAt, long place) {
-    int size = (int) runs[runAt + SIZE];
+  private void extend(int run, long place) {
+    int size = (int) field(run, SIZE);
+    int start = (int) field(run, PLACES_AT);
     if (Integer.bitCount(size) <= 1) {
-      int room = Math.max(1, 2 * size);
-      places = withRoom(places, placesEnd + room);
-      System.arraycopy(places, (int) runs[runAt + PLACES_AT], places, placesEnd, size);
-      runs[runAt + PLACES_AT] = placesEnd;
-      placesEnd += room;
+      int roomier = places.grow(Math.max(1, 2 * size));
+      for (int i = 0; i < size; i++) {
+        places.set(roomier + i, places.get(start + i));
+      }
+      start = roomier;
+      runs.set(run * RUN_LONGS + PLACES_AT, start);
     }
-    places[(int) runs[runAt + PLACES_AT] + size] = place;
-    runs[runAt + SIZE] = size + 1L;
+    places.set(start + size, place);
+    runs.set(run * RUN_LONGS + SIZE, size + 1L);
   }
 
   private void doubleSlots() {
@@ -157,30 +155,11 @@ final class MemoryIndex implements Index {
     }
   }
 
-  private static long[] withRoom(long[] array, int length) {
-    return length <= array.length ? array : Arrays.copyOf(array, length + array.length / 2);
-  }
-
   /** Needs no lock, because a place is never overwritten. */
-  private static final class Slice implements Run {
-    private final long[] places;
-    private final int start;
-    private final int size;
-
-    Slice(long[] places, int start, int size) {
-      this.places = places;
-      this.start = start;
-      this.size = size;
-    }
-
-    @Override
-    public int size() {
-      return size;
-    }
-
+  private record Slice(PagedLongs places, int start, int size) implements Run {
     @Override
     public long place(int i) {
-      return places[start + i];
+      return places.get(start + i);
     }
   }
 }

@@ -1,11 +1,32 @@
 package dev.cenotaph.engines.appendlog;
 
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.readAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.Target;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AppendLogEngineTest extends RowEngineContract {
+  @TempDir Path root;
+
   @Override
   protected RowEngine open(Path folder) throws IOException {
     return new AppendLogEngine(folder, 40);
@@ -14,5 +35,133 @@ class AppendLogEngineTest extends RowEngineContract {
   @Override
   protected boolean appends() {
     return true;
+  }
+
+  @Test
+  void listingsAreInOffsetOrderAndStartAfterAnyOffset() throws IOException {
+    try (RowEngine log = open(root)) {
+      log.apply(
+          IntStream.rangeClosed(1, 200)
+              .<Change>mapToObj(i -> put(2L * i, "s" + i % 2, 1, "k", ""))
+              .toList());
+      log.flush();
+
+      assertThat(log.scan("157", 3, SHOW_ALL).rows())
+          .map(StoredRow::offset)
+          .containsExactly(158L, 160L, 162L);
+      assertThat(log.list("s0", "156", 3, SHOW_ALL).rows())
+          .map(StoredRow::offset)
+          .containsExactly(160L, 164L, 168L);
+    }
+  }
+
+  @Test
+  void largeAndSmallSubjectsAreFoundInSealedSegments() throws IOException {
+    List<Change> rows =
+        IntStream.rangeClosed(1, 24_000)
+            .<Change>mapToObj(i -> put(i, i % 2 == 0 ? "whale" : "s" + i, 1, "k", "v"))
+            .toList();
+    try (RowEngine log = new AppendLogEngine(root, 5000)) {
+      log.apply(rows);
+      log.flush();
+    }
+    try (RowEngine log = new AppendLogEngine(root, 5000)) {
+      assertThat(readAll(700, at -> log.list("whale", at, 700, SHOW_ALL))).hasSize(12_000);
+      for (int chunk = 0; chunk < 12; chunk++) {
+        assertThat(log.sweep(everyRowOf("whale"), 1000)).containsExactly(1000);
+      }
+      assertThat(log.verifier().count(everyRowOf("whale"))).containsExactly(0);
+      List<Target> others =
+          IntStream.range(0, 12_000).mapToObj(i -> new Target("s" + (2 * i + 1), 1)).toList();
+      assertThat(log.verifier().count(others)).containsOnly(1);
+    }
+  }
+
+  @Test
+  void tornTailAfterTheLastFlushIsDropped() throws IOException {
+    writeAndFlush(10);
+    Files.write(root.resolve("1.records"), new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
+
+    try (RowEngine log = open(root)) {
+      log.apply(List.of(put(11, "ann", 1, "k", "v")));
+      assertThat(readAll(100, at -> log.scan(at, 100, SHOW_ALL))).hasSize(11);
+    }
+  }
+
+  @Test
+  void crashAfterASnapshotLeavesItsLinkedSegmentsWhole() throws IOException {
+    Path live = root.resolve("live");
+    try (RowEngine log = open(live)) {
+      log.apply(annsRows(1, 10));
+      log.flush();
+      log.apply(annsRows(11, 100));
+      log.snapshot(root.resolve("copy"));
+    }
+    open(live).close();
+
+    try (RowEngine copy = open(root.resolve("copy"))) {
+      assertThat(copy.verifier().count(everyRowOf("ann"))).containsExactly(100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.records", "1.index", "81.records", "manifest"})
+  void damageIsAnErrorAndNeverALowCount(String name) throws IOException {
+    writeAndFlush(100);
+    byte[] bytes = Files.readAllBytes(root.resolve(name));
+    bytes[bytes.length - 5] ^= 1;
+    Files.write(root.resolve(name), bytes);
+
+    assertThatIOException()
+        .isThrownBy(this::openAndCount)
+        .withMessageContaining(name + " is damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.records", "1.index", "manifest"})
+  void unknownFormatIsRefused(String name) throws IOException {
+    writeAndFlush(100);
+    byte[] bytes = Files.readAllBytes(root.resolve(name));
+    bytes[FileHeader.BYTES - 1] = 9;
+    Files.write(root.resolve(name), bytes);
+
+    assertThatIOException().isThrownBy(this::openAndCount).withMessageContaining("has format 9");
+  }
+
+  @Test
+  void segmentsWithoutAManifestAreNotTakenForANewStore() throws IOException {
+    writeAndFlush(10);
+    Files.delete(root.resolve("manifest"));
+
+    assertThatIOException().isThrownBy(this::openAndCount).withMessageContaining("manifest");
+    assertThat(root.resolve("1.records")).exists();
+  }
+
+  @Test
+  void replayOfAnotherLogIsNotDroppedInSilence() throws IOException {
+    writeAndFlush(10);
+    try (RowEngine log = open(root)) {
+      assertThatIllegalStateException()
+          .isThrownBy(() -> log.apply(List.of(put(5, "bo", 1, "k", "v"))));
+    }
+  }
+
+  private static List<Change> annsRows(int first, int last) {
+    return IntStream.rangeClosed(first, last)
+        .<Change>mapToObj(i -> put(i, "ann", 1, "k", "value"))
+        .toList();
+  }
+
+  private void writeAndFlush(int rows) throws IOException {
+    try (RowEngine log = open(root)) {
+      log.apply(annsRows(1, rows));
+      log.flush();
+    }
+  }
+
+  private void openAndCount() throws IOException {
+    try (RowEngine log = open(root)) {
+      log.verifier().count(everyRowOf("ann"));
+    }
   }
 }
