@@ -29,7 +29,8 @@ public final class BlobEngine implements RowEngine {
   private final BlobTree tree;
   private final SubjectFolders folders;
   private final BlobReader reader;
-  private final Unsynced unsynced = new Unsynced();
+  private final FileThreads threads = new FileThreads();
+  private final Unsynced unsynced = new Unsynced(threads);
 
   public BlobEngine(Path folder) throws IOException {
     tree = BlobTree.open(folder);
@@ -59,7 +60,8 @@ public final class BlobEngine implements RowEngine {
     long[] removed = new long[targets.size()];
     for (int i = 0; i < removed.length; i++) {
       Target target = targets.get(i);
-      if (!tree.lacks(target.subject())) {
+      // Much quicker for an absent subject than the verifier's look, which also reports errors.
+      if (tree.folderOf(target.subject()).toFile().exists()) {
         removed[i] =
             folders.bypass(target.subject(), () -> remove(target.subject(), find(target, limit)));
       }
@@ -76,7 +78,7 @@ public final class BlobEngine implements RowEngine {
   public void snapshot(Path folder) throws IOException {
     flush();
     BlobTree copy = BlobTree.open(folder);
-    Unsynced made = new Unsynced();
+    Unsynced made = new Unsynced(threads);
     for (int bucket = 0; bucket < BlobTree.BUCKETS; bucket++) {
       for (String subject : tree.subjectsIn(bucket)) {
         Path to = Files.createDirectory(copy.folderOf(subject));
@@ -122,7 +124,7 @@ public final class BlobEngine implements RowEngine {
 
   @Override
   public void close() {
-    // No file stays open between calls.
+    threads.close();
   }
 
   private List<BlobName> find(Target target, int limit) throws IOException {
@@ -181,11 +183,9 @@ public final class BlobEngine implements RowEngine {
   }
 
   private int unlink(Path folder, Collection<BlobName> names) throws IOException {
-    for (BlobName name : names) {
-      Path file = name.in(folder);
-      Files.delete(file);
-      unsynced.forget(file);
-    }
+    List<Path> files = names.stream().map(name -> name.in(folder)).toList();
+    threads.forEach(files, Files::delete);
+    files.forEach(unsynced::forget);
     unsynced.add(folder);
     return names.size();
   }

@@ -1,11 +1,28 @@
 package dev.cenotaph.engines.search;
 
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.base.Splitter;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.TextSearch;
+import dev.cenotaph.engines.kv.KeyValueEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SearchEngineTest extends RowEngineContract {
+  @TempDir Path root;
+
   @Override
   protected RowEngine open(Path folder) throws IOException {
     return new SearchEngine(folder);
@@ -14,5 +31,87 @@ class SearchEngineTest extends RowEngineContract {
   @Override
   protected boolean appends() {
     return false;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '=',
+      value = {
+        "invoice = a b",
+        "INVOICE overdue = a",
+        "overdue | zürich = a c",
+        "invoice -overdue = b",
+        "stat* = c",
+        "(paid | overdue) march = a b",
+        "subject:ann = ''",
+        "ann = ''",
+        "invoice) ( = a b",
+      })
+  void queriesReachTextAndNothingElse(String query, String keys) throws IOException {
+    try (TextSearch engine = new SearchEngine(root)) {
+      engine.apply(
+          List.of(
+              put(1, "ann", 1, "a", "Overdue invoice, March"),
+              put(2, "bo", 1, "b", "Invoice paid in March"),
+              put(3, "cy", 1, "c", "Statement from Zürich")));
+
+      assertThat(engine.search(query, 10, SHOW_ALL))
+          .map(StoredRow::key)
+          .containsExactlyInAnyOrderElementsOf(Splitter.on(' ').omitEmptyStrings().split(keys));
+    }
+  }
+
+  @Test
+  void queryWithNoWordOrTooLongIsRefused() throws IOException {
+    try (TextSearch engine = new SearchEngine(root)) {
+      for (String query : List.of("", " ", "()", "!?", "a ".repeat(200))) {
+        assertThatIllegalArgumentException().isThrownBy(() -> engine.search(query, 10, SHOW_ALL));
+      }
+      assertThat(engine.search("(".repeat(127) + "a" + ")".repeat(127), 10, SHOW_ALL)).isEmpty();
+      assertThat(engine.search("-a|b ".repeat(51), 10, SHOW_ALL)).isEmpty();
+    }
+  }
+
+  @Test
+  void hiddenRowsTakeNoPlaceAmongTheBest() throws IOException {
+    try (TextSearch engine = new SearchEngine(root)) {
+      engine.apply(
+          List.of(
+              put(1, "ann", 1, "a", "tax tax tax"),
+              put(2, "bo", 1, "b", "tax is mentioned once in a longer text"),
+              put(3, "cy", 1, "c", "tax tax again")));
+
+      assertThat(engine.search("tax", 1, SHOW_ALL)).map(StoredRow::key).containsExactly("a");
+      assertThat(engine.search("tax", 1, subject -> subject.equals("ann") ? 1 : 0))
+          .map(StoredRow::key)
+          .containsExactly("c");
+    }
+  }
+
+  @Test
+  void overwrittenWordsNoLongerMatch() throws IOException {
+    try (TextSearch engine = new SearchEngine(root)) {
+      engine.apply(List.of(put(1, "ann", 1, "a", "draft"), put(2, "ann", 1, "a", "final")));
+
+      assertThat(engine.search("draft", 10, SHOW_ALL)).isEmpty();
+      assertThat(engine.search("final", 10, SHOW_ALL)).hasSize(1);
+    }
+  }
+
+  @Test
+  void wordsLeftWithoutTheirRowAreCountedAndSwept() throws IOException {
+    try (RowEngine engine = open(root)) {
+      engine.apply(List.of(put(1, "ann", 1, "a", "secret")));
+      engine.flush();
+    }
+    try (RowEngine rowsAlone = new KeyValueEngine(root.resolve("rows"))) {
+      rowsAlone.sweep(everyRowOf("ann"), 10);
+      rowsAlone.flush();
+    }
+    try (RowEngine engine = open(root)) {
+      assertThat(engine.verifier().count(everyRowOf("ann"))).containsExactly(1);
+      engine.sweep(everyRowOf("ann"), 10);
+      assertThat(engine.verifier().count(everyRowOf("ann"))).containsExactly(0);
+    }
   }
 }
