@@ -1,0 +1,93 @@
+package dev.cenotaph.authority.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.replication.StartupGate.Floor;
+import dev.cenotaph.authority.replication.StartupGate.Inquiry;
+import dev.cenotaph.authority.replication.StartupGate.Report;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StartupGateTest {
+  private static final LogPosition OLD = new LogPosition(2, 90);
+  private static final LogPosition BEST = new LogPosition(3, 40);
+  private static final Report FOLLOWER = new Report(3, OLD, true, false);
+  private static final Report LEADER = new Report(3, BEST, true, true);
+  private static final Report STARTING = new Report(2, OLD, false, false);
+
+  private final StartupGate gate = new StartupGate(Set.of("b", "c", "d", "e"));
+
+  @Test
+  void allTheOthersSufficeWhateverTheirState() {
+    List<Report> all = List.of(STARTING, STARTING, STARTING, STARTING);
+    assertThat(gate.floorOf(all, LogPosition.NONE)).contains(new Floor(2, OLD));
+    assertThat(gate.floorOf(all, BEST)).contains(new Floor(2, BEST));
+  }
+
+  @Test
+  void fewerSufficeOnlyAsACaughtUpMajorityWithTheNewestLeader() {
+    assertThat(gate.floorOf(List.of(FOLLOWER, FOLLOWER, LEADER), OLD)).contains(new Floor(3, BEST));
+
+    Report inALaterTerm = new Report(4, OLD, true, false);
+    assertThat(gate.floorOf(List.of(FOLLOWER, LEADER), OLD)).isEmpty();
+    assertThat(gate.floorOf(List.of(FOLLOWER, STARTING, LEADER), OLD)).isEmpty();
+    assertThat(gate.floorOf(List.of(FOLLOWER, FOLLOWER, FOLLOWER), OLD)).isEmpty();
+    assertThat(gate.floorOf(List.of(FOLLOWER, inALaterTerm, LEADER), OLD)).isEmpty();
+    assertThat(new StartupGate(Set.of("b", "c")).floorOf(List.of(LEADER), OLD)).isEmpty();
+  }
+
+  @Test
+  void nothingIsAllowedBeforeThePoll() {
+    gate.heard(gate.inquiry(), "b", 0);
+    assertThat(gate.mayFavour(BEST)).isFalse();
+    assertThat(gate.admitVote("b", 9, BEST)).isFalse();
+    assertThat(gate.mayStand(BEST)).isFalse();
+    assertThat(gate.mayAnswer(BEST)).isFalse();
+  }
+
+  @Test
+  void theFloorStandsInForTheMembersOwnLogAndTerm() {
+    gate.adopt(new Floor(3, BEST));
+    gate.heard(gate.inquiry(), "b", 0);
+
+    assertThat(gate.admitVote("b", 4, OLD)).isFalse();
+    assertThat(gate.admitVote("b", 3, BEST)).isFalse();
+    assertThat(gate.votingTerm()).isZero();
+    assertThat(gate.admitVote("b", 4, BEST)).isTrue();
+    assertThat(gate.votingTerm()).isEqualTo(4);
+
+    assertThat(gate.mayStand(OLD)).isFalse();
+    assertThat(gate.mayStand(BEST)).isTrue();
+    assertThat(gate.mayAnswer(OLD)).isFalse();
+    assertThat(gate.mayAnswer(BEST)).isTrue();
+  }
+
+  @Test
+  void aCandidacyThatPredatesAStartGetsNoVote() {
+    gate.adopt(new Floor(3, BEST));
+    Inquiry before = gate.inquiry();
+    gate.heard(before, "b", 3);
+
+    gate.sawStart("c", 77);
+    gate.heard(before, "b", 3);
+    assertThat(gate.admitVote("b", 4, BEST)).isFalse();
+
+    gate.heard(gate.inquiry(), "b", 4);
+    gate.sawStart("c", 77);
+    assertThat(gate.admitVote("b", 4, BEST)).isFalse();
+    assertThat(gate.admitVote("b", 5, BEST)).isTrue();
+  }
+
+  @Test
+  void aFloorThatNobodyHoldsAnyMoreIsReplaced() {
+    gate.adopt(new Floor(5, BEST));
+    gate.heard(gate.inquiry(), "b", 0);
+    assertThat(gate.prefers(new Floor(5, new LogPosition(3, 41)))).isFalse();
+    assertThat(gate.prefers(new Floor(4, OLD))).isTrue();
+
+    gate.adopt(new Floor(4, OLD));
+    assertThat(gate.admitVote("b", 5, OLD)).isFalse();
+    assertThat(gate.admitVote("b", 6, OLD)).isTrue();
+  }
+}
