@@ -1,0 +1,103 @@
+package dev.cenotaph.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathConstants;
+import javax.xml.xpath.XPathFactory;
+import org.junit.jupiter.api.Test;
+import org.w3c.dom.NodeList;
+
+class ModuleBoundariesTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.cenotaph");
+
+  @Test
+  void anAppGetsOnlyTheClientAndTheProtocol() throws Exception {
+    assertThat(broughtInBy("client"))
+        .noneMatch(ModuleBoundariesTest::isServerLibrary)
+        .filteredOn(name -> name.startsWith("cenotaph-"))
+        .containsExactly("cenotaph-protocol");
+  }
+
+  @Test
+  void aStoreTeamGetsNeitherRaftNorOurEngines() throws Exception {
+    assertThat(broughtInBy("participant"))
+        .noneMatch(ModuleBoundariesTest::isServerLibrary)
+        .filteredOn(name -> name.startsWith("cenotaph-"))
+        .containsExactly("cenotaph-core", "cenotaph-protocol");
+  }
+
+  @Test
+  void theAuthorityAndTheStoresShareOnlyTheirFoundations() throws Exception {
+    assertThat(broughtInBy("authority")).doesNotContain("cenotaph-participant");
+    assertThat(broughtInBy("store")).doesNotContain("cenotaph-authority", "ratis-server");
+  }
+
+  @Test
+  void ratisStaysBehindTheReplicationPackage() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.cenotaph.authority.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void protocolLogicHasNoClockThreadFileOrNetworkOfItsOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.cenotaph.participant", "dev.cenotaph.authority.service")
+        .and()
+        .haveNameNotMatching(".*\\.(LiveParticipant|GrpcAuthorityLink)(\\$.*)?")
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAnyPackage("io.grpc..", "java.nio.file..", "java.net..")
+                .or(JavaClass.Predicates.belongToAnyOf(Thread.class, Random.class)))
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
+  private static boolean isServerLibrary(String artifact) {
+    return artifact.matches("(ratis|rocksdb|lucene|javalin|logback).*");
+  }
+
+  /** The artifacts that a module's users get with it, following this project's own modules. */
+  private static Set<String> broughtInBy(String module) throws Exception {
+    NodeList found =
+        (NodeList)
+            XPathFactory.newInstance()
+                .newXPath()
+                .evaluate(
+                    "/project/dependencies/dependency[not(scope='test')]/artifactId",
+                    DocumentBuilderFactory.newInstance()
+                        .newDocumentBuilder()
+                        .parse(new File("../" + module + "/pom.xml")),
+                    XPathConstants.NODESET);
+    Set<String> artifacts = new TreeSet<>();
+    for (int i = 0; i < found.getLength(); i++) {
+      String artifact = found.item(i).getTextContent();
+      artifacts.add(artifact);
+      if (artifact.startsWith("cenotaph-")) {
+        artifacts.addAll(broughtInBy(artifact.substring("cenotaph-".length())));
+      }
+    }
+    return artifacts;
+  }
+}

@@ -1,0 +1,222 @@
+package dev.cenotaph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.launcher.ExitGuard;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.LocalNode;
+import dev.cenotaph.launcher.Plan;
+import dev.cenotaph.launcher.Ports;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+
+/** A cluster of real processes, driven through the public HTTP interface. */
+final class TestCluster implements AutoCloseable {
+  /** Far above what any step needs, so that a slow machine does not fail a test. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  record Answer(int status, String body) {
+    JsonNode json() {
+      return Io.call(() -> Json.MAPPER.readTree(body));
+    }
+
+    String text(String field) {
+      return json().path(field).asText();
+    }
+
+    Answer expect(int expected) {
+      assertThat(status).as(body).isEqualTo(expected);
+      return this;
+    }
+
+    List<JsonNode> items() {
+      return ImmutableList.copyOf(expect(200).json().get("items"));
+    }
+  }
+
+  final Layout layout;
+  final LocalCluster processes;
+  final ClusterFile.Tokens tokens;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final ExitGuard guard;
+
+  /** Lays the cluster out, and starts nothing. */
+  TestCluster(Path dir, Topology topology) throws IOException {
+    layout = Layout.create(dir, new Plan(topology, Ports.findFree(topology)));
+    processes = LocalCluster.of(layout);
+    tokens = layout.cluster().tokens();
+    guard = new ExitGuard(processes::killAll);
+  }
+
+  static TestCluster up(Path dir, Topology topology) throws IOException {
+    TestCluster cluster = new TestCluster(dir, topology);
+    cluster.processes.up();
+    return cluster;
+  }
+
+  /** Three authority nodes, {@code ledger}, and its replica {@code copy}. */
+  static Topology ledgerAndCopy() {
+    return new Topology(
+        3,
+        List.of(
+            new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null),
+            new StoreSpec("copy", StoreKind.KEY_VALUE, 1, "ledger")));
+  }
+
+  static ConditionFactory soon() {
+    return await().atMost(PATIENCE).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(50));
+  }
+
+  static String path(String subject) {
+    return "/v1/subjects/" + encode(subject);
+  }
+
+  static String encode(String id) {
+    return URLEncoder.encode(id, StandardCharsets.US_ASCII).replace(".", "%2E");
+  }
+
+  LocalNode node(String name) {
+    return processes.node(name);
+  }
+
+  CenotaphClient client(String token) {
+    return new CenotaphClient(layout.cluster(), token);
+  }
+
+  Answer send(String node, String token, String method, String path, String body, String... more) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(layout.spec(node).http() + path))
+            .timeout(PATIENCE)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    if (more.length > 0) {
+      request.headers(more);
+    }
+    try {
+      HttpResponse<String> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      return new Answer(response.statusCode(), response.body());
+    } catch (IOException | InterruptedException e) {
+      return new Answer(0, e.toString());
+    }
+  }
+
+  /** An operator's call, repeated while its outcome is unknown, as the interface allows. */
+  Answer operate(String method, String path, Map<String, ?> body) {
+    String json = body.isEmpty() ? "" : Json.MAPPER.valueToTree(body).toString();
+    return soon()
+        .until(
+            () -> send("authority-0", tokens.operator(), method, path, json),
+            answer -> answer.status != 503 && answer.status != 0);
+  }
+
+  Answer look(String path) {
+    return operate("GET", path, Map.of());
+  }
+
+  /** Returns the erasure's id once it is acknowledged. */
+  String erase(String subject) {
+    return operate("POST", "/v1/erasures", Map.of("subject", subject)).expect(202).text("id");
+  }
+
+  JsonNode erasure(String id) {
+    return look("/v1/erasures/" + id).expect(200).json();
+  }
+
+  JsonNode awaitComplete(String id) {
+    return soon().until(() -> erasure(id), now -> now.get("state").asText().equals("complete"));
+  }
+
+  List<JsonNode> audit(String subject, String type) {
+    return look("/v1/audit?subject=" + encode(subject)).items().stream()
+        .filter(event -> event.get("type").asText().equals(type))
+        .toList();
+  }
+
+  Answer put(String node, String subject, long generation, String key) {
+    String path = path(subject) + "/rows/" + encode(key);
+    String value = "value of " + key;
+    return send(node, tokens.writer(), "PUT", path, value, "Cenotaph-Generation", "" + generation);
+  }
+
+  Answer rows(String node, String subject) {
+    return send(node, tokens.writer(), "GET", path(subject) + "/rows", "");
+  }
+
+  /** The raw count, or -1 if the node gives none. */
+  long count(String node, String subject) {
+    Answer answer = send(node, tokens.auditor(), "GET", path(subject) + "/count", "");
+    return answer.status == 200 ? answer.json().get("rows").asLong() : -1;
+  }
+
+  /** The first count that a starting node gives. */
+  long firstCount(String node, String subject) {
+    return soon().until(() -> count(node, subject), rows -> rows >= 0);
+  }
+
+  void awaitCount(String node, String subject, long rows) {
+    soon().until(() -> count(node, subject), now -> now == rows);
+  }
+
+  /** Copies a node's data folder while it is stopped, and returns the copy. */
+  Path copyDisk(String node) throws IOException {
+    processes.stop(node);
+    Path copy = Files.createTempDirectory(layout.dir(), node).resolve("data");
+    Path data = node(node).folder().data();
+    try (Stream<Path> files = Files.walk(data)) {
+      files.forEach(file -> Io.run(() -> Files.copy(file, copy.resolve(data.relativize(file)))));
+    }
+    restart(node);
+    return copy;
+  }
+
+  /** Kills a node and deletes its data folder. */
+  void wipe(String node) throws IOException {
+    node(node).kill();
+    MoreFiles.deleteRecursively(node(node).folder().data(), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Kills a node and puts an old data folder back, without telling it. */
+  void swapDisk(String node, Path copy) throws IOException {
+    wipe(node);
+    Files.move(copy, node(node).folder().data());
+  }
+
+  void restart(String node) throws IOException {
+    node(node).start();
+    processes.awaitReady(node);
+  }
+
+  @Override
+  public void close() {
+    guard.close();
+  }
+}
