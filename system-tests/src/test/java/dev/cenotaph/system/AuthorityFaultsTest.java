@@ -96,7 +96,9 @@ class AuthorityFaultsTest {
     Answer read = soon().until(() -> cluster.rows("copy-0", "remembered"), a -> a.status() != 0);
     read.expect(503);
     cluster.put("ledger-0", "remembered", 1, "late").expect(503);
-    cluster.send("authority-1", cluster.tokens.operator(), "GET", path("remembered"), "").expect(503);
+    cluster
+        .send("authority-1", cluster.tokens.operator(), "GET", path("remembered"), "")
+        .expect(503);
 
     cluster.processes.up();
     cluster.awaitComplete(id);

@@ -92,7 +92,12 @@ class FourteenStoresTest {
     cluster.put("queue-payments-0", "payer", 1, "job").expect(200);
     JsonNode job =
         cluster
-            .send("queue-payments-0", writer, "POST", "/v1/jobs/take", "{\"max\": 100, \"visibility_s\": 600}")
+            .send(
+                "queue-payments-0",
+                writer,
+                "POST",
+                "/v1/jobs/take",
+                "{\"max\": 100, \"visibility_s\": 600}")
             .items()
             .stream()
             .filter(taken -> taken.get("subject").asText().equals("payer"))
@@ -102,7 +107,11 @@ class FourteenStoresTest {
 
     cluster.put("ledger-0", "payer", job.get("generation").asLong(), "result").expect(409);
     long fetched =
-        cluster.send("authority-1", writer, "GET", path("payer"), "").json().get("generation").asLong();
+        cluster
+            .send("authority-1", writer, "GET", path("payer"), "")
+            .json()
+            .get("generation")
+            .asLong();
     for (long generation : new long[] {fetched, fetched + 1}) {
       assertThat(cluster.put("ledger-0", "payer", generation, "result").expect(409).text("reason"))
           .isEqualTo("erased");
@@ -125,7 +134,8 @@ class FourteenStoresTest {
       }
       for (int i = 0; i < outcomes.size(); i++) {
         Outcome outcome = outcomes.get(i).join();
-        assertThat(outcome).isInstanceOf(i % 100 == 0 ? Outcome.Refused.class : Outcome.Accepted.class);
+        assertThat(outcome)
+            .isInstanceOf(i % 100 == 0 ? Outcome.Refused.class : Outcome.Accepted.class);
       }
     }
     soon().untilAsserted(() -> assertThat(cluster.audit("stream-0", "write_refused")).hasSize(30));
@@ -170,10 +180,20 @@ class FourteenStoresTest {
     String erase = "{\"subject\": \"careful\"}";
     cluster.send("authority-0", "", "POST", "/v1/erasures", erase).expect(401);
     cluster.send("authority-0", writer, "POST", "/v1/erasures", erase).expect(403);
-    cluster.send("authority-0", cluster.tokens.auditor(), "GET", path("careful") + "/export", "").expect(403);
-    cluster.operate("POST", "/v1/erasures", Map.of("subject", "careful", "force", true)).expect(400);
-    cluster.operate("POST", "/v1/erasures", Map.of("subject", "careful", "expected_generation", 3)).expect(409);
-    assertThat(cluster.operate("POST", "/v1/erasures", Map.of("subject", "a b")).expect(400).text("detail"))
+    cluster
+        .send("authority-0", cluster.tokens.auditor(), "GET", path("careful") + "/export", "")
+        .expect(403);
+    cluster
+        .operate("POST", "/v1/erasures", Map.of("subject", "careful", "force", true))
+        .expect(400);
+    cluster
+        .operate("POST", "/v1/erasures", Map.of("subject", "careful", "expected_generation", 3))
+        .expect(409);
+    assertThat(
+            cluster
+                .operate("POST", "/v1/erasures", Map.of("subject", "a b"))
+                .expect(400)
+                .text("detail"))
         .contains("U+0020");
     cluster.operate("POST", path("careful") + "/reopen", Map.of()).expect(409);
     cluster.put("ledger-replica-a-0", "careful", 1, "k").expect(405);
@@ -182,7 +202,8 @@ class FourteenStoresTest {
     Answer missing = cluster.send("ledger-0", writer, "PUT", row, "v").expect(409);
 
     assertThat(missing.text("reason")).isEqualTo("missing_generation");
-    assertThat(cluster.put("ledger-0", "careful", 3, "k").text("reason")).isEqualTo("future_generation");
+    assertThat(cluster.put("ledger-0", "careful", 3, "k").text("reason"))
+        .isEqualTo("future_generation");
     assertThat(cluster.audit("careful", "write_refused")).hasSize(2);
     assertThat(cluster.look(path("careful")).text("erased")).isEqualTo("false");
     assertThat(cluster.count("ledger-0", "careful")).isZero();

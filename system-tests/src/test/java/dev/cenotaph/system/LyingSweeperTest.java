@@ -30,10 +30,13 @@ class LyingSweeperTest {
   @Test
   void neverYieldsComplete(@TempDir Path dir) throws IOException {
     subjectsWithARow.addAll(List.of("left-behind", "bystander"));
-    Topology topology = new Topology(3, List.of(new StoreSpec("own", StoreKind.KEY_VALUE, 1, null)));
+    Topology topology =
+        new Topology(3, List.of(new StoreSpec("own", StoreKind.KEY_VALUE, 1, null)));
     Verifier verifier =
         targets ->
-            targets.stream().mapToLong(t -> subjectsWithARow.contains(t.subject()) ? 1 : 0).toArray();
+            targets.stream()
+                .mapToLong(t -> subjectsWithARow.contains(t.subject()) ? 1 : 0)
+                .toArray();
     try (TestCluster cluster = new TestCluster(dir.resolve("cluster"), topology);
         ThreadLoop loop = new ThreadLoop("engine");
         LiveParticipant own =
