@@ -18,12 +18,13 @@ import org.rocksdb.RocksObject;
 import org.rocksdb.WriteOptions;
 
 /**
- * One database's RocksDB options. Its memory is the cache, which also holds indexes and filters,
- * and up to {@link #MEMTABLES} memtables a table. None of it is taken before it is needed.
+ * One database's RocksDB options. Its memory is the cache, up to {@link #MEMTABLES} memtables a
+ * table, and the Bloom filters: under two bytes for each subject in each file, so at most that for
+ * each row. They stay out of the cache, where finding them made an absent subject twice as dear.
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final long CACHE_BYTES = 384 * MIB;
+  private static final long CACHE_BYTES = 256 * MIB;
 
   /** Small, because an insert costs what its walk through the skip list misses in the cache. */
   private static final long MEMTABLE_BYTES = 16 * MIB;
@@ -31,7 +32,7 @@ final class Tuning implements AutoCloseable {
   private static final int MEMTABLES = 12;
 
   private final Deque<RocksObject> owned = new ArrayDeque<>();
-  private final Cache cache = own(new LRUCache(CACHE_BYTES, 4, false, 0.75));
+  private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
   final DBOptions database =
       own(new DBOptions())
@@ -65,15 +66,9 @@ final class Tuning implements AutoCloseable {
         new BlockBasedTableConfig()
             .setBlockSize(16 << 10)
             .setBlockCache(cache)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setCacheIndexAndFilterBlocks(true)
-            .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinL0FilterAndIndexBlocksInCache(true);
+            .setIndexType(IndexType.kTwoLevelIndexSearch);
     if (layout == Rocks.Layout.BY_SUBJECT) {
-      blocks
-          .setFilterPolicy(own(new BloomFilter(14)))
-          .setPartitionFilters(true)
-          .setWholeKeyFiltering(false);
+      blocks.setFilterPolicy(own(new BloomFilter(14))).setWholeKeyFiltering(false);
       options
           .useFixedLengthPrefixExtractor(RowKeys.HASH_BYTES)
           .setMemtablePrefixBloomSizeRatio(0.02);
