@@ -71,7 +71,7 @@ enum Failure {
     return failure.problem(why.getDetail());
   }
 
-  Problem problem(String detail) {
+  private Problem problem(String detail) {
     return new Problem(http, detail).with("reason", lowerCase(this));
   }
 

@@ -9,9 +9,13 @@ import dev.cenotaph.engines.TextSearch;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Store;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Checks the arguments of every call but a write, which the store checks itself. A bad one throws
  * at once. A limit of 0 means the default, and one above a page's is lowered to it.
  */
-record Requests(Store store, int shard) {
+record Requests(Store store, int shard, MeterRegistry meters) {
   static final Duration DEFAULT_VISIBILITY = Duration.ofSeconds(30);
 
   private static final Duration MAX_VISIBILITY = Duration.ofHours(12);
@@ -80,11 +84,25 @@ record Requests(Store store, int shard) {
     return store.spec().kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
   }
 
-  String tooLarge() {
-    return "A value in this store may have at most " + maxValueBytes() + " bytes";
+  TurnedAway tooLarge() {
+    return Messages.turnedAway(
+        TurnedAway.Cause.TOO_LARGE,
+        "A value in this store may have at most " + maxValueBytes() + " bytes");
   }
 
-  void requireKind(StoreKind kind, String what) {
+  /** Writes that were never judged have no audit event, so this is their only trace. */
+  void countTurnedAway(TurnedAway why, int writes) {
+    String cause = why.getCause().name().toLowerCase(Locale.ROOT);
+    meters.counter("cenotaph.writes.turned.away", "cause", cause).increment(writes);
+  }
+
+  /** Counts one such write, and gives its answer. */
+  Rejection turnAway(TurnedAway why) {
+    countTurnedAway(why, 1);
+    return Rejection.newBuilder().setTurnedAway(why).build();
+  }
+
+  private void requireKind(StoreKind kind, String what) {
     checkArgument(store.spec().kind() == kind, "%s is not %s", store.spec().name(), what);
   }
 

@@ -51,7 +51,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   @Override
   public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> client) {
     Callers.require(Role.WRITER);
-    return new WriteCall(store, call(client), replies);
+    return new WriteCall(requests, call(client), replies);
   }
 
   @Override

@@ -4,18 +4,18 @@ import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
-import dev.cenotaph.store.Store;
 import dev.cenotaph.store.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A write that travels alone. */
-record SingleWrite(CompletableFuture<Optional<Rejection>> outcome) implements Outcomes {
+record SingleWrite(Requests requests, CompletableFuture<Optional<Rejection>> outcome)
+    implements Outcomes {
   /** Completes with nothing once the write is durable, or with why it was rejected. */
-  static CompletableFuture<Optional<Rejection>> submit(Store store, Write write) {
-    SingleWrite single = new SingleWrite(new CompletableFuture<>());
-    store.write(List.of(write), single);
+  static CompletableFuture<Optional<Rejection>> submit(Requests requests, Write write) {
+    SingleWrite single = new SingleWrite(requests, new CompletableFuture<>());
+    requests.store().write(List.of(write), single);
     return single.outcome;
   }
 
@@ -31,6 +31,6 @@ record SingleWrite(CompletableFuture<Optional<Rejection>> outcome) implements Ou
 
   @Override
   public void turnedAway(List<Write> writes, TurnedAway why) {
-    outcome.complete(Optional.of(Rejection.newBuilder().setTurnedAway(why).build()));
+    outcome.complete(Optional.of(requests.turnAway(why)));
   }
 }

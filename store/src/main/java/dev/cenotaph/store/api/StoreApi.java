@@ -21,7 +21,7 @@ public final class StoreApi implements AutoCloseable {
 
   public StoreApi(Store store, Node node) {
     this.store = store;
-    requests = new Requests(store, node.config().self().shard());
+    requests = new Requests(store, node.config().self().shard(), node.meters());
   }
 
   public BindableService service() {

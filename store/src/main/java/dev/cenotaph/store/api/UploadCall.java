@@ -82,7 +82,7 @@ final class UploadCall implements StreamObserver<Mutation> {
     if (started.value().append(piece.getValue())) {
       client.request(1);
     } else {
-      turnAway(Messages.turnedAway(TurnedAway.Cause.TOO_LARGE, requests.tooLarge()));
+      turnAway(requests.tooLarge());
     }
   }
 
@@ -95,12 +95,12 @@ final class UploadCall implements StreamObserver<Mutation> {
         new Write(
             0, name.getSubject(), name.getGeneration(), name.getKey(), started.value().finish());
     end();
-    SingleWrite.submit(requests.store(), write).thenAccept(this::answer);
+    SingleWrite.submit(requests, write).thenAccept(this::answer);
   }
 
   private void turnAway(TurnedAway why) {
     end();
-    answer(Optional.of(Rejection.newBuilder().setTurnedAway(why).build()));
+    answer(Optional.of(requests.turnAway(why)));
   }
 
   private void answer(Optional<Rejection> rejection) {

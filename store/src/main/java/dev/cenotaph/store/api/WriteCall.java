@@ -8,7 +8,6 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
 import dev.cenotaph.store.Outcomes;
-import dev.cenotaph.store.Store;
 import dev.cenotaph.store.Write;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -34,7 +33,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   /** Rejections and numbers of accepted runs; at most about 1 MiB. */
   private static final int REPLY_ENTRIES = 4096;
 
-  private final Store store;
+  private final Requests requests;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor sender;
 
@@ -47,8 +46,8 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private boolean ended;
   private volatile @Nullable Throwable closingError;
 
-  WriteCall(Store store, ServerCallStreamObserver<WriteReply> client, Executor sender) {
-    this.store = store;
+  WriteCall(Requests requests, ServerCallStreamObserver<WriteReply> client, Executor sender) {
+    this.requests = requests;
     this.client = client;
     this.sender = sender;
     client.disableAutoRequest();
@@ -81,7 +80,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       }
     }
     if (!writes.isEmpty()) {
-      store.write(writes, this);
+      requests.store().write(writes, this);
     }
     if (!pauseIfBehind()) {
       client.request(1);
@@ -118,6 +117,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   @Override
   public synchronized void turnedAway(List<Write> writes, TurnedAway why) {
+    requests.countTurnedAway(why, writes.size());
     for (Write write : writes) {
       reply().addRejections(Rejection.newBuilder().setId(write.id()).setTurnedAway(why));
     }

@@ -39,7 +39,7 @@ record WriteRoutes(Requests requests) {
     Write write = new Write(0, named.subject(), named.generation(), named.key(), value);
     Answers.when(
         context,
-        SingleWrite.submit(requests.store(), write),
+        SingleWrite.submit(requests, write),
         rejection -> {
           if (rejection.isPresent()) {
             Problem problem = Failure.problem(rejection.get());
@@ -54,7 +54,7 @@ record WriteRoutes(Requests requests) {
 
   private Value body(Context context) throws IOException {
     if (context.req().getContentLengthLong() > requests.maxValueBytes()) {
-      throw Failure.TOO_LARGE.problem(requests.tooLarge());
+      throw Failure.problem(requests.turnAway(requests.tooLarge()));
     }
     InputStream body = context.req().getInputStream();
     byte[] piece = body.readNBytes(PIECE_BYTES);
@@ -64,7 +64,7 @@ record WriteRoutes(Requests requests) {
     try (Upload upload = requests.store().upload()) {
       for (; piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
         if (!upload.append(UnsafeByteOperations.unsafeWrap(piece))) {
-          throw Failure.TOO_LARGE.problem(requests.tooLarge());
+          throw Failure.problem(requests.turnAway(requests.tooLarge()));
         }
       }
       return upload.finish();

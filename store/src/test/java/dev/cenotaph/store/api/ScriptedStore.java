@@ -139,7 +139,7 @@ final class ScriptedStore implements Store {
     return new StoreStatus(null, null, 7, 7, 1, 0, 0, 0);
   }
 
-  private void apply(Change change) {
+  void apply(Change change) {
     Io.run(() -> engine.apply(List.of(change)));
   }
 }

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.Json;
@@ -17,7 +18,6 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
-import dev.cenotaph.store.Write;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -28,6 +28,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +137,9 @@ class StoreRoutesTest {
     assertThat(send(request(ROWS + "/k", WRITER).PUT(chunked)).statusCode()).isEqualTo(413);
     assertThat(node.store.writesSeen).hasValue(0);
     assertThat(node.store.openUploads).hasValue(0);
+    assertThat(call("GET", "/metrics", OPERATOR).body())
+        .asString()
+        .contains("cenotaph_writes_turned_away_total{cause=\"too_large\"} 2");
 
     assertThat(put(ROWS + "/k", new byte[Limits.VALUE_BYTES]).statusCode()).isEqualTo(200);
   }
@@ -154,8 +158,10 @@ class StoreRoutesTest {
   void blobReplacedBetweenTheListingAndItsStreamingIsListedWithItsNewValue() throws Exception {
     start(StoreKind.BLOB);
     put(ROWS + "/k", ApiFixture.randomBytes(2_000_000));
+    AtomicLong offset = new AtomicLong(1);
     node.store.afterRead =
-        () -> SingleWrite.submit(node.store, new Write(0, "ann", 1, "k", Value.EMPTY));
+        () ->
+            node.store.apply(new Change.Put(offset.incrementAndGet(), "ann", 1, "k", Value.EMPTY));
 
     JsonNode items = json(call("GET", ROWS, WRITER)).get("items");
 
