@@ -1,0 +1,116 @@
+package dev.cenotaph.bench.check;
+
+import static dev.cenotaph.bench.history.Event.NEVER;
+
+import dev.cenotaph.bench.check.Timeline.Tombstone;
+import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.history.Event.Complete;
+import dev.cenotaph.bench.history.Event.Count;
+import dev.cenotaph.bench.history.Event.Erase;
+import dev.cenotaph.bench.history.Event.Intents;
+import dev.cenotaph.bench.history.Event.Outcome;
+import dev.cenotaph.bench.history.Event.Row;
+import dev.cenotaph.bench.history.Event.Served;
+import dev.cenotaph.bench.history.Event.Via;
+import dev.cenotaph.bench.history.Event.Write;
+import dev.cenotaph.bench.history.Manifest.Outage;
+import java.util.List;
+
+/** What must hold for one subject once an erasure is acknowledged, and once it is complete. */
+record ErasureRules(Setting setting, Timeline timeline) {
+  private static final String AUTHORITY = "authority";
+
+  void check(List<Event> events) {
+    if (timeline.tombstones().isEmpty()) {
+      return;
+    }
+    for (Event event : events) {
+      if (event instanceof Write write) {
+        if (write.outcome() == Outcome.ACCEPTED
+            && timeline.surelyErased(write.generation(), write.sentUs())) {
+          setting.report(Violation.STALE_WRITE_ACCEPTED, write.store(), write);
+        }
+      } else if (event instanceof Served served) {
+        if (served.via() == Via.EXPORT
+            ? timeline.tombstonedThroughout(served.sentUs(), served.doneUs())
+            : timeline.surelyErased(served.generation(), served.sentUs())) {
+          setting.report(Violation.ERASED_DATA_SERVED, served.store(), served);
+        }
+      } else if (event instanceof Row row) {
+        if (timeline.surelyErased(row.generation(), NEVER)) {
+          setting.report(Violation.ERASED_DATA_SERVED, row.store(), row);
+        }
+      } else if (event instanceof Erase erase) {
+        if (erase.ackedUs() != NEVER
+            && erase.erasureId() != timeline.at(erase.generation()).erasureId) {
+          setting.report(Violation.ERASURE_DUPLICATED, AUTHORITY, erase);
+        }
+      } else if (event instanceof Complete complete) {
+        checkOutages(complete);
+      } else if (event instanceof Count count) {
+        checkCount(count, events);
+      }
+    }
+    checkIntents(events);
+  }
+
+  private void checkOutages(Complete complete) {
+    long sentUs = timeline.at(complete.generation()).sentUs;
+    for (Outage outage : setting.outages()) {
+      if (outage.fromUs() < sentUs && complete.seenUs() < outage.toUs()) {
+        int node = setting.stores().nodeNumber(outage.node());
+        int store = setting.stores().storeOf(node);
+        String subject = setting.names().subject(complete.subject());
+        if (store >= 0 && setting.stores().owner(store, subject) == node) {
+          setting.report(Violation.COMPLETE_WHILE_STORE_DOWN, outage.node(), complete);
+        }
+      }
+    }
+  }
+
+  /** A count has no generations, so it is held to the number of newer rows that can exist. */
+  private void checkCount(Count count, List<Event> events) {
+    long erasedThrough = timeline.completeThrough(count.sentUs());
+    if (count.rows() == 0 || erasedThrough == 0) {
+      return;
+    }
+    long newer =
+        events.stream().filter(event -> explainsRow(event, count, erasedThrough)).count();
+    if (count.rows() > newer) {
+      setting.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count);
+    }
+  }
+
+  private boolean explainsRow(Event event, Count count, long erasedThrough) {
+    if (count.last()) {
+      return event instanceof Row row
+          && row.store() == count.store()
+          && row.generation() > erasedThrough;
+    }
+    return event instanceof Write write
+        && write.store() == setting.stores().primary(count.store())
+        && write.generation() > erasedThrough
+        && write.sentUs() <= count.doneUs()
+        && write.mayHaveLanded();
+  }
+
+  private void checkIntents(List<Event> events) {
+    List<Tombstone> tombstones = timeline.tombstones();
+    Intents found = new Intents(events.get(0).subject(), 0);
+    boolean lookedUp = false;
+    for (Event event : events) {
+      if (event instanceof Intents intents) {
+        found = intents;
+        lookedUp = true;
+      }
+    }
+    // Set-up may erase tens of millions, and only a sample of those is looked up.
+    if (!lookedUp && tombstones.stream().allMatch(tombstone -> tombstone.fromSetUp)) {
+      return;
+    }
+    long acknowledged = tombstones.stream().filter(t -> t.ackedUs != NEVER).count();
+    if (found.count() < acknowledged || found.count() > tombstones.size()) {
+      setting.report(Violation.INTENT_MISSING, AUTHORITY, found);
+    }
+  }
+}

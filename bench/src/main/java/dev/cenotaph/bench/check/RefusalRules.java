@@ -1,0 +1,83 @@
+package dev.cenotaph.bench.check;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.history.Event.Audited;
+import dev.cenotaph.bench.history.Event.Outcome;
+import dev.cenotaph.bench.history.Event.Refusal;
+import dev.cenotaph.bench.history.Event.Refused;
+import dev.cenotaph.bench.history.Event.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One subject's refusals are all deserved, and match its audit events one for one. */
+record RefusalRules(Setting setting, Timeline timeline) {
+  private record EventId(int node, long bootId, long sequence) {
+    EventId(Refusal refusal) {
+      this(refusal.node(), refusal.bootId(), refusal.sequence());
+    }
+  }
+
+  /** As much as an audit event tells of the write that caused it. */
+  private record Cause(int store, long generation) {}
+
+  void check(List<Event> events) {
+    List<Refused> refusals = new ArrayList<>();
+    Map<EventId, Audited> unclaimed = new HashMap<>();
+    for (Event event : events) {
+      if (event instanceof Write write && write.outcome() == Outcome.INVALID) {
+        setting.report(Violation.LIVE_WRITE_REFUSED, write.store(), write);
+      } else if (event instanceof Refused refused) {
+        refusals.add(refused);
+      } else if (event instanceof Audited audited
+          && unclaimed.put(new EventId(audited.refusal()), audited) != null) {
+        report(Violation.AUDIT_WITHOUT_REFUSAL, audited.refusal(), audited);
+      }
+    }
+    for (Refused refused : refusals) {
+      if (!deserved(refused.refusal(), refused.doneUs())) {
+        report(Violation.LIVE_WRITE_REFUSED, refused.refusal(), refused);
+      }
+      Audited audited = unclaimed.remove(new EventId(refused.refusal()));
+      if (audited == null || !audited.refusal().equals(refused.refusal())) {
+        report(Violation.REFUSAL_NOT_AUDITED, refused.refusal(), refused);
+      }
+    }
+    if (!unclaimed.isEmpty()) {
+      blameUnanswered(unclaimed.values(), events);
+    }
+  }
+
+  /** The bench writes only at generations that it has been told of. */
+  private boolean deserved(Refusal refusal, long doneUs) {
+    return switch (refusal.reason()) {
+      case UNVERIFIED -> true;
+      case ERASED, STALE_GENERATION -> timeline.maybeErased(refusal.observed(), doneUs);
+      default -> false;
+    };
+  }
+
+  /** A write whose answer was lost may have been refused, once. */
+  private void blameUnanswered(Iterable<Audited> unclaimed, List<Event> events) {
+    Multiset<Cause> unanswered = HashMultiset.create();
+    for (Event event : events) {
+      if (event instanceof Write write && write.outcome() == Outcome.UNKNOWN) {
+        unanswered.add(new Cause(write.store(), write.generation()));
+      }
+    }
+    for (Audited audited : unclaimed) {
+      Refusal refusal = audited.refusal();
+      int store = setting.stores().storeOf(refusal.node());
+      if (!unanswered.remove(new Cause(store, refusal.observed()))) {
+        report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
+      }
+    }
+  }
+
+  private void report(Violation violation, Refusal refusal, Event evidence) {
+    setting.report(violation, setting.stores().node(refusal.node()).name(), evidence);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.cenotaph.bench.check;
+
+import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.history.Manifest;
+import dev.cenotaph.bench.history.Manifest.Outage;
+import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Stores;
+import dev.cenotaph.bench.workload.Values;
+import java.util.List;
+
+/** What all the rules share: the run's fixed facts, and where to report. */
+record Setting(
+    Stores stores, Names names, Values values, List<Outage> outages, Findings findings) {
+  Setting(Manifest manifest) {
+    this(
+        new Stores(manifest.cluster()),
+        new Names(manifest.workload().subjects().ids(), manifest.run()),
+        new Values(manifest.workload().writes()),
+        manifest.outages(),
+        new Findings());
+  }
+
+  void report(Violation violation, int store, Event evidence) {
+    report(violation, stores.name(store), evidence);
+  }
+
+  void report(Violation violation, String place, Event evidence) {
+    String subject =
+        evidence.subject() == Names.FOREIGN ? "unknown" : names.subject(evidence.subject());
+    findings.add(violation, subject, place, evidence);
+  }
+}

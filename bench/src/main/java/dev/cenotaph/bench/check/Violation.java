@@ -1,0 +1,36 @@
+package dev.cenotaph.bench.check;
+
+import java.util.Locale;
+
+/** The ways in which a history can break a promise. */
+public enum Violation {
+  /** A write sent after an erasure's acknowledgement was accepted at an older generation. */
+  STALE_WRITE_ACCEPTED,
+  /** A read, job, export or scan asked for after the acknowledgement held an erased row. */
+  ERASED_DATA_SERVED,
+  /** Two requests for one tombstone were given different erasures. */
+  ERASURE_DUPLICATED,
+  /** An erasure was complete although a node that must confirm it had been down since before it. */
+  COMPLETE_WHILE_STORE_DOWN,
+  /** A raw count found erased rows after the erasure was complete. */
+  ROWS_AFTER_COMPLETE,
+  /** A refusal has no audit event, or one that says something else. */
+  REFUSAL_NOT_AUDITED,
+  /** An audit event is repeated, or belongs to no refusal and no unanswered write. */
+  AUDIT_WITHOUT_REFUSAL,
+  /** A subject has more or fewer records of intent than erasures. */
+  INTENT_MISSING,
+  /** A live subject's acknowledged write is gone, or an older value is back in its place. */
+  ACKNOWLEDGED_WRITE_LOST,
+  /** A row that no write accounts for: changed, doubled or made up. */
+  ROW_CHANGED,
+  /** A row comes from a write that was refused or turned away. */
+  REFUSED_WRITE_VISIBLE,
+  /** A write at the subject's live generation was refused, other than as unverified. */
+  LIVE_WRITE_REFUSED;
+
+  /** The name in the report. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.cenotaph.bench.history;
+
+import dev.cenotaph.protocol.v1.Reason;
+
+/**
+ * One thing that a client saw. Subjects and keys are numbers (see {@code Names}), and stores and
+ * nodes are positions in the manifest's lists. Times are microseconds on the run's one clock: a
+ * "sent" time is read before the request leaves, and any other after the answer has arrived.
+ */
+public sealed interface Event {
+  /** The time of an answer that never came. */
+  long NEVER = Long.MAX_VALUE;
+
+  int subject();
+
+  /** What became of one attempt to write. */
+  enum Outcome {
+    ACCEPTED,
+    /** The gate judged it, and a {@link Refused} has the details. */
+    REFUSED,
+    /** Turned away unjudged for lack of room, or never sent. */
+    OVERLOADED,
+    /** Turned away as malformed or misdirected, which no write of the bench is. */
+    INVALID,
+    /** No answer: it may have happened, and may still. */
+    UNKNOWN
+  }
+
+  /** One attempt. Retries share the id, from which the value is derived. */
+  record Write(
+      int subject,
+      int store,
+      long generation,
+      long id,
+      long key,
+      long sentUs,
+      long doneUs,
+      Outcome outcome)
+      implements Event {
+    public boolean mayHaveLanded() {
+      return outcome == Outcome.ACCEPTED || outcome == Outcome.UNKNOWN;
+    }
+  }
+
+  /** A refusal's identity and content, which the client and the audit log must agree on. */
+  record Refusal(
+      int node, long bootId, long sequence, Reason reason, long expected, long observed) {}
+
+  /** A refusal as the client saw it. */
+  record Refused(int subject, Refusal refusal, long doneUs) implements Event {}
+
+  /** A client's refusal as the audit log has it. */
+  record Audited(int subject, Refusal refusal) implements Event {}
+
+  /** One attempt to erase, for the tombstone at {@code generation}. */
+  record Erase(int subject, long generation, long erasureId, long sentUs, long ackedUs)
+      implements Event {}
+
+  /** The subject's first erasure was acknowledged and complete before any traffic. */
+  record ErasedBefore(int subject) implements Event {}
+
+  /** The first sight of an erasure as complete. */
+  record Complete(int subject, long generation, long seenUs) implements Event {}
+
+  /** A request to reopen the subject, whatever its outcome. */
+  record Reopen(int subject, long generation, long sentUs) implements Event {}
+
+  /** How many records of intent the audit log has for the subject at the end. */
+  record Intents(int subject, long count) implements Event {}
+
+  /** The ways in which rows leave a store. */
+  enum Via {
+    READ,
+    JOB,
+    EXPORT
+  }
+
+  /** Rows were handed out, the oldest of this generation. An export does not say, and has 0. */
+  record Served(int subject, int store, Via via, long generation, long sentUs, long doneUs)
+      implements Event {}
+
+  /** A worker finished with a job, and let it be acknowledged. */
+  record JobDone(int subject, int store, long generation, long key, int digest) implements Event {}
+
+  /** A count from beneath the read filter. The last one follows the final scan. */
+  record Count(int subject, int store, long rows, long sentUs, long doneUs, boolean last)
+      implements Event {}
+
+  /** A row of the final scan. */
+  record Row(int subject, int store, long generation, long key, int digest) implements Event {}
+}

@@ -1,0 +1,130 @@
+package dev.cenotaph.bench.history;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.cenotaph.bench.history.Event.Audited;
+import dev.cenotaph.bench.history.Event.Complete;
+import dev.cenotaph.bench.history.Event.Count;
+import dev.cenotaph.bench.history.Event.Erase;
+import dev.cenotaph.bench.history.Event.ErasedBefore;
+import dev.cenotaph.bench.history.Event.Intents;
+import dev.cenotaph.bench.history.Event.JobDone;
+import dev.cenotaph.bench.history.Event.Outcome;
+import dev.cenotaph.bench.history.Event.Refusal;
+import dev.cenotaph.bench.history.Event.Refused;
+import dev.cenotaph.bench.history.Event.Reopen;
+import dev.cenotaph.bench.history.Event.Row;
+import dev.cenotaph.bench.history.Event.Served;
+import dev.cenotaph.bench.history.Event.Via;
+import dev.cenotaph.bench.history.Event.Write;
+import dev.cenotaph.protocol.v1.Reason;
+import java.io.IOException;
+import java.util.List;
+
+/** An event on disk: a letter, the subject, then its fields, all as varints. */
+final class EventCodec {
+  /** No event takes more. */
+  static final int MOST_BYTES = 128;
+
+  private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+  private static final List<Via> VIAS = List.of(Via.values());
+
+  private EventCodec() {}
+
+  static void write(Event event, CodedOutputStream out) throws IOException {
+    if (event instanceof Write e) {
+      put(out, 'W', e.subject(), e.store(), e.generation(), e.id(), e.id() - e.key());
+      put(out, e.sentUs(), e.doneUs() - e.sentUs(), OUTCOMES.indexOf(e.outcome()));
+    } else if (event instanceof Row e) {
+      put(out, 'R', e.subject(), e.store(), e.generation(), e.key());
+      out.writeFixed32NoTag(e.digest());
+    } else if (event instanceof JobDone e) {
+      put(out, 'J', e.subject(), e.store(), e.generation(), e.key());
+      out.writeFixed32NoTag(e.digest());
+    } else if (event instanceof Served e) {
+      put(out, 'S', e.subject(), e.store(), VIAS.indexOf(e.via()), e.generation());
+      put(out, e.sentUs(), e.doneUs());
+    } else if (event instanceof Refused e) {
+      put(out, 'F', e.subject());
+      put(out, e.refusal());
+      put(out, e.doneUs());
+    } else if (event instanceof Audited e) {
+      put(out, 'A', e.subject());
+      put(out, e.refusal());
+    } else if (event instanceof Erase e) {
+      put(out, 'E', e.subject(), e.generation(), e.erasureId(), e.sentUs(), e.ackedUs());
+    } else if (event instanceof ErasedBefore e) {
+      put(out, 'B', e.subject());
+    } else if (event instanceof Complete e) {
+      put(out, 'C', e.subject(), e.generation(), e.seenUs());
+    } else if (event instanceof Reopen e) {
+      put(out, 'O', e.subject(), e.generation(), e.sentUs());
+    } else if (event instanceof Intents e) {
+      put(out, 'I', e.subject(), e.count());
+    } else {
+      Count e = (Count) event;
+      put(out, 'N', e.subject(), e.store(), e.rows(), e.sentUs(), e.doneUs(), e.last() ? 1 : 0);
+    }
+  }
+
+  static Event read(CodedInputStream in) throws IOException {
+    int letter = in.readInt32();
+    int subject = in.readInt32();
+    return switch (letter) {
+      case 'W' -> readWrite(subject, in);
+      case 'R' -> new Row(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readFixed32());
+      case 'J' ->
+          new JobDone(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readFixed32());
+      case 'S' ->
+          new Served(
+              subject,
+              in.readInt32(),
+              VIAS.get(in.readInt32()),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64());
+      case 'F' -> new Refused(subject, readRefusal(in), in.readInt64());
+      case 'A' -> new Audited(subject, readRefusal(in));
+      case 'E' -> new Erase(subject, in.readInt64(), in.readInt64(), in.readInt64(), in.readInt64());
+      case 'B' -> new ErasedBefore(subject);
+      case 'C' -> new Complete(subject, in.readInt64(), in.readInt64());
+      case 'O' -> new Reopen(subject, in.readInt64(), in.readInt64());
+      case 'I' -> new Intents(subject, in.readInt64());
+      case 'N' ->
+          new Count(
+              subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readInt64(), in.readBool());
+      default -> throw new IOException("The history is damaged: no event has the code " + letter);
+    };
+  }
+
+  private static Write readWrite(int subject, CodedInputStream in) throws IOException {
+    int store = in.readInt32();
+    long generation = in.readInt64();
+    long id = in.readInt64();
+    long key = id - in.readInt64();
+    long sentUs = in.readInt64();
+    long doneUs = sentUs + in.readInt64();
+    return new Write(
+        subject, store, generation, id, key, sentUs, doneUs, OUTCOMES.get(in.readInt32()));
+  }
+
+  private static Refusal readRefusal(CodedInputStream in) throws IOException {
+    return new Refusal(
+        in.readInt32(),
+        in.readInt64(),
+        in.readInt64(),
+        Reason.forNumber(in.readInt32()),
+        in.readInt64(),
+        in.readInt64());
+  }
+
+  private static void put(CodedOutputStream out, Refusal r) throws IOException {
+    put(out, r.node(), r.bootId(), r.sequence(), r.reason().getNumber(), r.expected(), r.observed());
+  }
+
+  private static void put(CodedOutputStream out, long... fields) throws IOException {
+    for (long field : fields) {
+      out.writeInt64NoTag(field);
+    }
+  }
+}

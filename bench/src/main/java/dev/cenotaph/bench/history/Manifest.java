@@ -1,0 +1,24 @@
+package dev.cenotaph.bench.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.protocol.config.ClusterMap;
+import java.util.List;
+
+/**
+ * What a history's events leave unsaid. It is written last, so a history without one is unfinished.
+ *
+ * @param run the tag in the run's subject ids
+ */
+public record Manifest(
+    int format, int run, Workload workload, ClusterMap cluster, List<Outage> outages) {
+  public static final int FORMAT = 1;
+
+  /** A time throughout which a node certainly could not hear from the authority. */
+  public record Outage(String node, long fromUs, long toUs) {}
+
+  public Manifest {
+    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+  }
+}
