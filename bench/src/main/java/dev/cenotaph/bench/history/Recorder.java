@@ -3,7 +3,7 @@ package dev.cenotaph.bench.history;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
-import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.protocol.Json;
@@ -50,19 +50,23 @@ public final class Recorder {
     parts[Math.floorMod(event.subject(), parts.length)].add(event);
   }
 
-  /** Ends the history. Later events are dropped. */
+  /** Ends the history. */
   public void finish(Manifest manifest) throws IOException {
-    for (Part part : parts) {
-      part.close();
-    }
-    if (!MoreExecutors.shutdownAndAwaitTermination(disk, Duration.ofHours(1))) {
-      throw new IOException("The history was not written in time");
-    }
+    stop();
     IOException failed = failure;
     if (failed != null) {
       throw new IOException("Cannot write the history: " + failed.getMessage(), failed);
     }
     Json.MAPPER.writeValue(history.manifestFile().toFile(), manifest);
+  }
+
+  /** Writes out what has been added, and drops later events. */
+  public void stop() {
+    for (Part part : parts) {
+      part.close();
+    }
+    disk.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(disk);
   }
 
   private final class Part {
@@ -90,7 +94,9 @@ public final class Recorder {
     }
 
     synchronized void close() {
-      handOver();
+      if (!closed) {
+        handOver();
+      }
       closed = true;
     }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Locale;
 
 /** One entry of a workload's {@code faults}. It is undone after {@code forS}. */
 public record Fault(double atS, @JsonProperty("do") Action action, String target, double forS) {
@@ -23,7 +24,11 @@ public record Fault(double atS, @JsonProperty("do") Action action, String target
     @JsonProperty("old_disk")
     OLD_DISK,
     @JsonProperty("empty_disk")
-    EMPTY_DISK
+    EMPTY_DISK;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   public Fault {

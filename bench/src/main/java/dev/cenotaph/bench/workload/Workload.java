@@ -53,6 +53,11 @@ public record Workload(
     return Json.parse(tree.toString().getBytes(UTF_8), Workload.class);
   }
 
+  /** The faults that begin before the run ends, which a shorter duration may leave fewer of. */
+  public List<Fault> faultsInTime() {
+    return faults.stream().filter(fault -> fault.atS() < durationS).toList();
+  }
+
   /** How many nodes the cluster has. */
   public record Topology(Integer authorityNodes, Map<String, Integer> shards) {
     public Topology {

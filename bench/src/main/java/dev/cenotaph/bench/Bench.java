@@ -1,0 +1,114 @@
+package dev.cenotaph.bench;
+
+import com.google.common.base.Throwables;
+import dev.cenotaph.bench.check.Checker;
+import dev.cenotaph.bench.check.Findings;
+import dev.cenotaph.bench.history.History;
+import dev.cenotaph.bench.history.Manifest;
+import dev.cenotaph.bench.load.Clients;
+import dev.cenotaph.bench.load.Operator;
+import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.launcher.ExitGuard;
+import dev.cenotaph.protocol.config.ClusterFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a workload against a cluster, checks what clients saw, and cleans up after itself. */
+public final class Bench {
+  private final Options options;
+  private final BiFunction<ClusterFile, Path, Operator> operators;
+  private final Progress progress;
+  private final Site site;
+  private volatile @Nullable Run run;
+
+  /** The report, and whether the history kept every promise. */
+  public record Result(Map<String, @Nullable Object> report, boolean clean) {}
+
+  private Bench(Options options, BiFunction<ClusterFile, Path, Operator> operators, PrintWriter log)
+      throws IOException {
+    this.options = options;
+    this.operators = operators;
+    progress = new Progress(log);
+    site = new Site(options);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for a workload that cannot be run, and {@link
+   * IOException} for a run that could not be finished.
+   *
+   * @param operators gives the operator's commands for a cluster and the folder of its file
+   * @param log where progress goes
+   */
+  public static Result run(
+      Options options, BiFunction<ClusterFile, Path, Operator> operators, PrintWriter log)
+      throws IOException, InterruptedException {
+    Bench bench = new Bench(options, operators, log);
+    try (ExitGuard unused = new ExitGuard(bench::cleanUp)) {
+      return bench.run();
+    }
+  }
+
+  /** Checks the history in the folder of an earlier run again. */
+  public static Result recheck(Path runFolder, PrintWriter log) throws IOException {
+    Findings findings = check(Site.history(runFolder), new Progress(log));
+    return new Result(new Report().addFindings(findings).fields(), findings.clean());
+  }
+
+  private Result run() throws IOException, InterruptedException {
+    ClusterFile cluster = site.prepare();
+    int tag = site.fresh() ? Long.hashCode(options.workload().seed()) : new SecureRandom().nextInt();
+    History history = Site.history(site.folder());
+    Run started = new Run(options.workload(), cluster.map(), tag, history);
+    run = started;
+    Session session;
+    try (Clients clients = new Clients(cluster, started.stores, options.workload().writes().clients())) {
+      session = new Session(started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
+      try {
+        session.run();
+      } finally {
+        started.tasks.close();
+      }
+    } catch (IOException | RuntimeException e) {
+      site.keepFolder();
+      throw new IOException(
+          "The run could not be finished: %s%nIts folder is kept: %s"
+              .formatted(Objects.toString(e.getMessage(), Throwables.getStackTraceAsString(e)), site.folder()),
+          e);
+    }
+    site.stopCluster();
+    started.history.finish(
+        new Manifest(Manifest.FORMAT, tag, options.workload(), cluster.map(), session.outages()));
+    Findings findings = check(history, progress);
+    if (!findings.clean() || options.keep()) {
+      site.keepFolder();
+      progress.say("to check this run again: cenotaph bench --recheck " + site.folder());
+    }
+    return new Result(session.report(findings).fields(), findings.clean());
+  }
+
+  private static Findings check(History history, Progress progress) throws IOException {
+    progress.say("checking the history");
+    Findings findings = Checker.check(history);
+    findings.examples().forEach(progress::say);
+    progress.say(
+        "%,d events, %s".formatted(findings.events(), findings.clean() ? "no violation" : "VIOLATIONS"));
+    return findings;
+  }
+
+  /** The run's threads stop first, or a fault could start a node that nothing would stop. */
+  private void cleanUp() {
+    Run started = run;
+    if (started != null) {
+      started.tasks.close();
+      started.history.stop();
+    }
+    site.stopCluster();
+    site.deleteUnlessKept();
+  }
+}

@@ -1,0 +1,20 @@
+package dev.cenotaph.bench;
+
+import dev.cenotaph.bench.workload.Workload;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to run, and where.
+ *
+ * @param cluster the {@code cluster.json} of a running cluster, or null to start a fresh one
+ * @param dir where to make the run's folder, or null for the system's temporary folder
+ * @param basePort a fresh cluster's first port, or null to find free ones
+ * @param keep whether to keep the folder of a run that passes
+ */
+public record Options(
+    Workload workload,
+    @Nullable Path cluster,
+    @Nullable Path dir,
+    @Nullable Integer basePort,
+    boolean keep) {}

@@ -1,0 +1,197 @@
+package dev.cenotaph.bench;
+
+import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
+
+import dev.cenotaph.bench.check.Findings;
+import dev.cenotaph.bench.faults.Faults;
+import dev.cenotaph.bench.faults.Folders;
+import dev.cenotaph.bench.faults.Machine;
+import dev.cenotaph.bench.faults.OutsideFaults;
+import dev.cenotaph.bench.faults.Rollbacks;
+import dev.cenotaph.bench.history.Manifest.Outage;
+import dev.cenotaph.bench.load.AuditTrail;
+import dev.cenotaph.bench.load.Clients;
+import dev.cenotaph.bench.load.ErasureTraffic;
+import dev.cenotaph.bench.load.FinalLookups;
+import dev.cenotaph.bench.load.FinalScan;
+import dev.cenotaph.bench.load.Operator;
+import dev.cenotaph.bench.load.Preloader;
+import dev.cenotaph.bench.load.Probes;
+import dev.cenotaph.bench.load.ReadTraffic;
+import dev.cenotaph.bench.load.ReplicaWatch;
+import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.bench.load.WorkerTraffic;
+import dev.cenotaph.bench.load.WriteTraffic;
+import dev.cenotaph.bench.load.Writer;
+import dev.cenotaph.bench.measure.ProcessMeter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The phases of one run, from set-up to the last look at the cluster. */
+final class Session {
+  private final Run run;
+  private final Clients clients;
+  private final Site site;
+  private final Operator operator;
+  private final Progress progress;
+  private final Writer writer;
+  private final Probes probes;
+  private final ErasureTraffic erasures;
+  private final List<ReplicaWatch> replicas;
+  private final Rollbacks rollbacks;
+  private final AuditTrail audit;
+  private final Report report = new Report();
+  private @Nullable Faults faults;
+  private @Nullable ProcessMeter processes;
+  private long lastAccepted;
+  private long lastStatusUs;
+
+  Session(Run run, Clients clients, Site site, Operator operator, Progress progress) {
+    this.run = run;
+    this.clients = clients;
+    this.site = site;
+    this.operator = operator;
+    this.progress = progress;
+    writer = new Writer(run, clients);
+    probes = new Probes(run, clients, operator);
+    erasures = new ErasureTraffic(run, clients, writer, probes);
+    replicas = ReplicaWatch.all(run, clients, writer);
+    rollbacks = new Rollbacks(run, probes, erasures);
+    audit = new AuditTrail(run, clients, site.folder().resolve("refusals"));
+  }
+
+  void run() throws IOException, InterruptedException {
+    startCluster();
+    run.tasks.start(progress::keepReporting);
+    setUp();
+    sendTraffic();
+    settle();
+    inspect();
+  }
+
+  List<Outage> outages() {
+    return faults == null ? List.of() : faults.outages();
+  }
+
+  Report report(Findings findings) {
+    report.put("restores", rollbacks.evidence(audit, findings));
+    return report.addFindings(findings);
+  }
+
+  private void startCluster() throws IOException {
+    Machine machine = site.machine();
+    if (machine == null) {
+      new OutsideFaults(run, operator, progress::say).watch();
+      return;
+    }
+    if (site.fresh()) {
+      progress.phase("starting %d nodes in %s".formatted(machine.cluster().nodes().size(), site.folder()));
+      machine.cluster().up();
+      processes = new ProcessMeter(machine.cluster().nodes());
+      run.tasks.start(processes::keepSampling);
+    }
+    faults = new Faults(run, machine, operator, rollbacks, progress::say);
+    run.tasks.start(faults::watchProcesses);
+  }
+
+  private void setUp() throws InterruptedException {
+    Preloader preloader = new Preloader(run, clients, writer);
+    int erased = run.workload.subjects().alreadyErased();
+    long startUs = run.clock.nowUs();
+    progress.phase("erasing %,d subjects".formatted(erased), () -> "%,d complete".formatted(preloader.done()));
+    preloader.erase();
+    long erasedUs = run.clock.nowUs();
+    progress.phase("writing %,d rows".formatted(run.setUpRows), () -> "%,d written".formatted(preloader.done()));
+    preloader.write();
+    report.put("set_up_erasures_per_s", erased * US_PER_S / Math.max(1, erasedUs - startUs));
+    report.put("set_up_rows_per_s", run.setUpRows * US_PER_S / Math.max(1, run.clock.nowUs() - erasedUs));
+    awaitReplicas();
+    rollbacks.takeCensus();
+  }
+
+  private void sendTraffic() throws InterruptedException {
+    run.clock.startTraffic(run.workload.warmupS(), run.workload.durationS());
+    lastStatusUs = run.clock.nowUs();
+    progress.phase("warming up", this::status);
+    List<CompletableFuture<Void>> parts = new ArrayList<>();
+    parts.add(WriteTraffic.start(run, writer));
+    parts.add(ReadTraffic.start(run, clients, probes));
+    parts.add(run.tasks.start(() -> WorkerTraffic.run(run, clients, writer)));
+    parts.add(run.tasks.start(erasures::send));
+    parts.add(run.tasks.start(this::measureCpu));
+    replicas.forEach(replica -> parts.add(run.tasks.start(replica::sample)));
+    if (faults != null) {
+      parts.addAll(faults.start(erasures));
+    }
+    run.tasks.awaitAll(parts);
+  }
+
+  private void measureCpu() throws InterruptedException {
+    run.clock.sleepUntil(run.clock.atUs(0));
+    progress.say("measuring for " + run.workload.durationS() + " s");
+    Duration own = ownCpu();
+    Duration servers = processes == null ? Duration.ZERO : processes.cpu();
+    run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
+    report.addCpu("bench", ownCpu().minus(own), run.meters);
+    if (processes != null) {
+      report.addCpu("server", processes.cpu().minus(servers), run.meters);
+    }
+  }
+
+  private void settle() throws InterruptedException {
+    progress.phase("settling", this::status);
+    erasures.settle();
+    writer.drain();
+    awaitReplicas();
+    report.addWrites(run).addErasures(run, erasures.all());
+    report.addRecoveries(faults == null ? List.of() : faults.recoveries());
+  }
+
+  private void inspect() throws IOException, InterruptedException {
+    FinalScan scan = new FinalScan(run, clients, !site.fresh());
+    progress.phase("scanning every store", () -> "%,d rows".formatted(scan.rows()));
+    scan.scan();
+    progress.phase("looking up the erased subjects");
+    new FinalLookups(run, probes, operator).lookUp();
+    progress.phase("reading the audit log");
+    audit.read();
+    report.put("jobs_done", run.meters.jobsDone.sum());
+    report.put("jobs_left", scan.jobs());
+    report.put("refused_writes", run.meters.refused.sum());
+    report.put("audit_events", audit.clientEvents());
+    report.put("replay_audit_events", audit.replayEvents());
+    if (processes != null) {
+      report.put("peak_rss_mb", processes.peakRssMb());
+      report.put("disk_mb", Folders.bytes(site.clusterDir()) >> 20);
+    }
+  }
+
+  private void awaitReplicas() throws InterruptedException {
+    progress.phase("waiting for the replicas");
+    run.tasks.awaitAll(replicas.stream().map(replica -> run.tasks.start(replica::catchUp)).toList());
+  }
+
+  private synchronized String status() {
+    long nowUs = run.clock.nowUs();
+    long accepted = run.meters.accepted.sum();
+    long perS = (accepted - lastAccepted) * US_PER_S / Math.max(1, nowUs - lastStatusUs);
+    lastAccepted = accepted;
+    lastStatusUs = nowUs;
+    return "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending"
+        .formatted(
+            (nowUs - run.clock.atUs(0)) / US_PER_S,
+            perS,
+            run.meters.retries.sum(),
+            run.meters.refused.sum(),
+            erasures.completed(),
+            erasures.pending());
+  }
+
+  private static Duration ownCpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

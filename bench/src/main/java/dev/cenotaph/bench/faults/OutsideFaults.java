@@ -1,0 +1,37 @@
+package dev.cenotaph.bench.faults;
+
+import dev.cenotaph.bench.load.Operator;
+import dev.cenotaph.bench.load.Run;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Notices the faults that someone else causes: a store node is under one while it does not answer
+ * that it is ready. That is no proof of its being down, so the checker is not told.
+ */
+public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
+  private static final long POLL_MS = 250;
+
+  public void watch() {
+    run.stores
+        .all()
+        .flatMap(store -> Arrays.stream(run.stores.nodes(store)))
+        .forEach(node -> run.tasks.start(() -> watch(node)));
+  }
+
+  private void watch(int node) throws InterruptedException {
+    String name = run.stores.node(node).name();
+    for (boolean wasReady = true; ; Thread.sleep(POLL_MS)) {
+      boolean ready = operator.ready(name);
+      if (ready != wasReady) {
+        say.accept(name + (ready ? " serves again" : " does not serve"));
+        if (ready) {
+          run.health.end(node);
+        } else {
+          run.health.begin(node);
+        }
+      }
+      wasReady = ready;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.cenotaph.bench.load;
+
+import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.workload.Plan.Target;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Looks up each erased subject once more: its raw count on every store, and its records of intent.
+ * Of the subjects that set-up erased, which never had rows, it takes a sample.
+ */
+public record FinalLookups(Run run, Probes probes, Operator operator) {
+  /** Each has a blocking HTTP call in flight. */
+  public static final int SUBJECTS_AT_ONCE = 32;
+
+  private static final int SAMPLE_OF_SET_UP = 200;
+
+  public void lookUp() throws InterruptedException {
+    int fromSetUp = run.workload.subjects().alreadyErased();
+    int sample = Math.min(fromSetUp, SAMPLE_OF_SET_UP);
+    Throttle throttle = new Throttle(run.tasks, SUBJECTS_AT_ONCE);
+    IntStream.concat(
+            run.plan.targets().stream().mapToInt(Target::subject),
+            IntStream.range(0, sample).map(i -> run.population.erased(i * (fromSetUp / sample))))
+        .forEach(subject -> throttle.submit(() -> counts(subject).thenCompose(done -> intents(subject))));
+    throttle.drain();
+  }
+
+  private CompletableFuture<Void> counts(int subject) {
+    return CompletableFuture.allOf(
+        run.stores
+            .all()
+            .mapToObj(
+                store ->
+                    run.tasks.insist(
+                        "count in " + run.stores.name(store), () -> probes.count(store, subject, true)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> intents(int subject) {
+    return run.tasks.insist(
+        "read the records of intent", () -> run.tasks.attempt(() -> readIntents(subject)));
+  }
+
+  private void readIntents(int subject) throws IOException {
+    LongAdder intents = new LongAdder();
+    operator.audit(
+        run.names.subject(subject),
+        event -> intents.add(event.path("type").asText().equals("erasure_requested") ? 1 : 0));
+    run.history.add(new Event.Intents(subject, intents.sum()));
+  }
+}

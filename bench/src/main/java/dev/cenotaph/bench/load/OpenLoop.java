@@ -1,0 +1,53 @@
+package dev.cenotaph.bench.load;
+
+import dev.cenotaph.bench.workload.Pace;
+import dev.cenotaph.bench.workload.Workload.WriteBurst;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Sends requests when they are due, from warm-up to the end, however slowly answers come. */
+final class OpenLoop {
+  /** Waking for each request would cost more than sending it. Latency includes this delay. */
+  private static final long SHORTEST_SLEEP_US = 100;
+
+  /** A generator that is this far behind at the end stops, and the rate reported shows it. */
+  private static final long LONGEST_OVERRUN_US = 5_000_000;
+
+  private OpenLoop() {}
+
+  /** One thread's way to send a request. It must not block. */
+  interface Sender {
+    void send(long dueUs);
+  }
+
+  static CompletableFuture<Void> start(
+      Run run, double perS, List<WriteBurst> bursts, double perThreadS, Supplier<Sender> senders) {
+    Pace pace = new Pace(perS, bursts, -run.workload.warmupS(), run.workload.durationS());
+    int threads = (int) Math.ceil(pace.peakPerS() / perThreadS);
+    List<CompletableFuture<Void>> loops = new ArrayList<>();
+    for (int thread = 0; thread < threads; thread++) {
+      int first = thread;
+      Sender sender = senders.get();
+      loops.add(run.tasks.start(() -> loop(run, pace, first, threads, sender)));
+    }
+    return CompletableFuture.allOf(loops.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static void loop(Run run, Pace pace, int first, int step, Sender sender)
+      throws InterruptedException {
+    long stopUs = run.clock.atUs(run.workload.durationS()) + LONGEST_OVERRUN_US;
+    for (long request = first; request < pace.requests(); request += step) {
+      long dueUs = run.clock.atUs(pace.dueS(request));
+      long nowUs = run.clock.nowUs();
+      if (nowUs > stopUs || Thread.currentThread().isInterrupted()) {
+        return;
+      }
+      if (dueUs > nowUs) {
+        run.clock.sleepUntil(Math.max(dueUs, nowUs + SHORTEST_SLEEP_US));
+      }
+      sender.send(dueUs);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.cenotaph.bench.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.function.Consumer;
+
+/** The operator's commands, which the command line lends to the bench. Each blocks, or throws. */
+public interface Operator {
+  void audit(String subject, Consumer<JsonNode> events) throws IOException;
+
+  void export(String subject, OutputStream jsonLines) throws IOException;
+
+  /** Whether the node answers that it serves. */
+  boolean ready(String node);
+
+  /** The name of the node that leads the fence log. */
+  String leader() throws IOException;
+
+  void backup(String node) throws IOException;
+
+  /** Restores the newest backup onto a stopped node on this machine, and says when it was taken. */
+  Instant restore(String node) throws IOException;
+}

@@ -1,0 +1,107 @@
+package dev.cenotaph.bench.load;
+
+import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.history.Event.Via;
+import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.protocol.v1.Row;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectReader;
+import dev.cenotaph.protocol.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** The requests that look for a subject's rows. Each puts what it finds in the history. */
+public final class Probes {
+  private static final int PAGE_ROWS = 100;
+  private static final int EXPORTS_AT_ONCE = 16;
+  private static final ObjectReader EXPORTED_ROWS = Json.MAPPER.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private final Run run;
+  private final Clients clients;
+  private final Operator operator;
+  private final Semaphore exports = new Semaphore(EXPORTS_AT_ONCE);
+
+  public Probes(Run run, Clients clients, Operator operator) {
+    this.run = run;
+    this.clients = clients;
+    this.operator = operator;
+  }
+
+  CompletableFuture<Void> read(StoreClient client, int store, int subject) {
+    long sentUs = run.clock.nowUs();
+    return client
+        .list(run.names.subject(subject), "", PAGE_ROWS)
+        .thenAccept(
+            page ->
+                page.getRowsList().stream()
+                    .mapToLong(Row::getGeneration)
+                    .min()
+                    .ifPresent(oldest -> served(subject, store, Via.READ, oldest, sentUs)));
+  }
+
+  public CompletableFuture<Void> read(int store, int subject) {
+    return read(clients.checking(store), store, subject);
+  }
+
+  /** The raw count, which is the subject's last if the final scan is over. */
+  public CompletableFuture<Long> count(int store, int subject, boolean last) {
+    long sentUs = run.clock.nowUs();
+    return clients
+        .checking(store)
+        .count(run.names.subject(subject))
+        .thenApply(
+            rows -> {
+              run.history.add(new Event.Count(subject, store, rows, sentUs, run.clock.nowUs(), last));
+              return rows;
+            });
+  }
+
+  /** Reads a subject from every store and, unless too many exports are waiting, exports it. */
+  void readEverywhere(int subject) {
+    everywhere(subject, store -> read(store, subject));
+    if (exports.tryAcquire()) {
+      run.tasks.attempt(() -> export(subject)).whenComplete((done, failure) -> exports.release());
+    }
+  }
+
+  CompletableFuture<Void> countEverywhere(int subject) {
+    return everywhere(subject, store -> count(store, subject, false));
+  }
+
+  /** Rows that came before an export broke off were served all the same. */
+  private void export(int subject) throws IOException {
+    long sentUs = run.clock.nowUs();
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try {
+      operator.export(run.names.subject(subject), lines);
+    } finally {
+      try (MappingIterator<JsonNode> rows = EXPORTED_ROWS.readValues(lines.toByteArray())) {
+        while (rows.hasNextValue()) {
+          int store = run.stores.number(rows.nextValue().path("store").asText());
+          served(subject, store, Via.EXPORT, 0, sentUs);
+        }
+      }
+    }
+  }
+
+  private void served(int subject, int store, Via via, long generation, long sentUs) {
+    run.history.add(new Event.Served(subject, store, via, generation, sentUs, run.clock.nowUs()));
+  }
+
+  /** Asks every store whose node is not known to be down. No answer breaks no promise. */
+  private CompletableFuture<Void> everywhere(int subject, IntFunction<CompletableFuture<?>> ask) {
+    String id = run.names.subject(subject);
+    return CompletableFuture.allOf(
+            run.stores
+                .all()
+                .filter(store -> !run.health.down(run.stores.owner(store, id)))
+                .mapToObj(ask)
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(unanswered -> null);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.cenotaph.bench.load;
+
+import dev.cenotaph.bench.load.Writer.Draft;
+import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.client.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sees from outside how far a replica node is behind: it writes a marker to the primary, and reads
+ * the replica until the marker is there.
+ */
+public final class ReplicaWatch {
+  private static final long SAMPLE_GAP_US = 100_000;
+  private static final long SHORTEST_POLL_GAP_US = 1_000;
+  private static final int POLLS_PER_WAIT = 8;
+  private static final long LONGEST_LAG_US = 5 * Tasks.PATIENCE.toNanos() / 1000;
+
+  private final Run run;
+  private final Clients clients;
+  private final Writer writer;
+  private final int node;
+  private final int store;
+  private final int subject;
+
+  private ReplicaWatch(Run run, Clients clients, Writer writer, int node) {
+    this.run = run;
+    this.clients = clients;
+    this.writer = writer;
+    this.node = node;
+    store = run.stores.storeOf(node);
+    int unused = run.population.count() + run.workload.preload().whales().size();
+    while (run.stores.owner(store, run.names.subject(unused)) != node) {
+      unused++;
+    }
+    subject = unused;
+  }
+
+  /** One for each replica node. */
+  public static List<ReplicaWatch> all(Run run, Clients clients, Writer writer) {
+    List<ReplicaWatch> watches = new ArrayList<>();
+    for (int store : run.stores.all().filter(s -> run.stores.primary(s) != s).toArray()) {
+      for (int node : run.stores.nodes(store)) {
+        watches.add(new ReplicaWatch(run, clients, writer, node));
+      }
+    }
+    return watches;
+  }
+
+  /** Samples the lag through the measured time. */
+  public void sample() throws InterruptedException {
+    for (long dueUs = run.clock.atUs(0); run.clock.measured(dueUs); ) {
+      run.clock.sleepUntil(dueUs);
+      Draft marker = writer.draft(subject, run.stores.primary(store), 1);
+      if (run.tasks.await(write(marker))) {
+        long lagUs = awaitMarker(marker);
+        if (!run.health.excusedSince(node, dueUs)) {
+          run.meters.replicaLag.addSample(lagUs, SAMPLE_GAP_US);
+        }
+      }
+      dueUs = Math.max(dueUs + SAMPLE_GAP_US, run.clock.nowUs());
+    }
+  }
+
+  /** Returns once the replica holds all that its primary has acknowledged. */
+  public void catchUp() throws InterruptedException {
+    for (int tries = 0; tries < 4; tries++) {
+      Draft marker = writer.draft(subject, run.stores.primary(store), 1);
+      if (run.tasks.await(write(marker))) {
+        awaitMarker(marker);
+        return;
+      }
+    }
+    throw new IllegalStateException("The primary of " + name() + " takes no writes");
+  }
+
+  private CompletableFuture<Boolean> write(Draft marker) {
+    CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    writer.send(
+        0,
+        marker,
+        run.clock.nowUs(),
+        (draft, to, dueUs, outcome, doneUs) -> accepted.complete(outcome instanceof Outcome.Accepted));
+    return accepted;
+  }
+
+  /** How long the marker took to show. A wait that a fault cuts into ends when the node is back. */
+  private long awaitMarker(Draft marker) throws InterruptedException {
+    long fromUs = run.clock.nowUs();
+    while (!run.tasks.await(shows(marker))) {
+      long waitedUs = run.clock.nowUs() - fromUs;
+      if (waitedUs > LONGEST_LAG_US && !run.health.excusedSince(node, run.clock.nowUs() - LONGEST_LAG_US)) {
+        throw new IllegalStateException(name() + " does not catch up with its primary");
+      }
+      long gapUs = Math.min(SAMPLE_GAP_US, Math.max(SHORTEST_POLL_GAP_US, waitedUs / POLLS_PER_WAIT));
+      run.clock.sleepUntil(run.clock.nowUs() + gapUs);
+    }
+    return run.clock.nowUs() - fromUs;
+  }
+
+  private CompletableFuture<Boolean> shows(Draft marker) {
+    return clients
+        .checking(store)
+        .get(run.names.subject(subject), Names.key(marker.key()))
+        .handle((row, failure) -> failure == null && row.isPresent());
+  }
+
+  private String name() {
+    return run.stores.node(node).name();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.cenotaph.bench.load;
+
+import dev.cenotaph.bench.history.History;
+import dev.cenotaph.bench.history.Recorder;
+import dev.cenotaph.bench.measure.Health;
+import dev.cenotaph.bench.measure.Meters;
+import dev.cenotaph.bench.measure.RunClock;
+import dev.cenotaph.bench.workload.Mix;
+import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Plan;
+import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Stores;
+import dev.cenotaph.bench.workload.Values;
+import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.protocol.config.ClusterMap;
+import java.io.IOException;
+import java.util.SplittableRandom;
+
+/** What every part of one run shares. */
+public final class Run {
+  /** A write, its row, that row on a replica or two, and a share of a job's events. */
+  private static final int EVENTS_PER_WRITE = 4;
+
+  public final Workload workload;
+  public final Stores stores;
+  public final Names names;
+  public final Values values;
+  public final Mix mix;
+  public final Plan plan;
+  public final Population population;
+  public final RunClock clock = new RunClock();
+  public final Health health;
+  public final Meters meters;
+  public final Recorder history;
+  public final long setUpRows;
+  public final Tasks tasks = new Tasks();
+  private final SplittableRandom seeds;
+
+  public Run(Workload workload, ClusterMap cluster, int tag, History recordTo) throws IOException {
+    this.workload = workload;
+    stores = new Stores(cluster);
+    names = new Names(workload.subjects().ids(), tag);
+    values = new Values(workload.writes());
+    mix = new Mix(workload.writes().mix(), stores);
+    plan = Plan.draw(workload);
+    population = plan.population();
+    health = new Health(stores, clock);
+    meters = new Meters(cluster.stores().size());
+    seeds = new SplittableRandom(~workload.seed());
+    setUpRows = Preloader.rows(workload, stores, plan);
+    long writes =
+        setUpRows
+            + (long) (workload.writes().perS() * (workload.warmupS() + workload.durationS()));
+    history =
+        new Recorder(recordTo, writes * EVENTS_PER_WRITE + workload.subjects().alreadyErased());
+  }
+
+  /** The next of the sources that follow from the workload's seed. */
+  public synchronized SplittableRandom random() {
+    return seeds.split();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.cenotaph.bench.load;
+
+import dev.cenotaph.bench.load.Writer.Draft;
+import dev.cenotaph.bench.measure.Meters;
+import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.client.Outcome;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** One thread's share of the clients' writes. Successive writes go to successive clients. */
+public final class WriteTraffic implements OpenLoop.Sender {
+  private static final double WRITES_PER_THREAD_S = 100_000;
+  private static final int SEND_DELAY_SAMPLED_EVERY = 64;
+
+  private final Run run;
+  private final Writer writer;
+  private final Workload.Writes writes;
+  private final SplittableRandom random;
+  private final Population.Draw draw;
+  private final WrittenKeys[] written;
+  private final Writer.Ending measure = this::measure;
+  private long sent;
+
+  private WriteTraffic(Run run, Writer writer) {
+    this.run = run;
+    this.writer = writer;
+    writes = run.workload.writes();
+    random = run.random();
+    draw = run.population.new Draw(random);
+    written = run.stores.all().mapToObj(store -> new WrittenKeys()).toArray(WrittenKeys[]::new);
+    sent = random.nextInt(writes.clients());
+  }
+
+  /** Completes when the last write has been sent. */
+  public static CompletableFuture<Void> start(Run run, Writer writer) {
+    Workload.Writes writes = run.workload.writes();
+    return OpenLoop.start(
+        run, writes.perS(), writes.bursts(), WRITES_PER_THREAD_S, () -> new WriteTraffic(run, writer));
+  }
+
+  @Override
+  public void send(long dueUs) {
+    int client = (int) (sent++ % writes.clients());
+    int store = run.mix.draw(random);
+    if (sent % SEND_DELAY_SAMPLED_EVERY == 0 && run.clock.measured(dueUs)) {
+      run.meters.sendDelay.add(run.clock.nowUs() - dueUs);
+    }
+    int erased = random.nextDouble() < writes.staleShare() ? draw.erased() : Population.NONE;
+    if (erased == Population.NONE) {
+      writer.send(client, live(store), dueUs, measure);
+    } else {
+      writer.send(client, writer.draft(erased, store, 1), dueUs, Writer.IGNORE);
+    }
+  }
+
+  private Draft live(int store) {
+    WrittenKeys keys = written[store];
+    boolean overwrites = writes.overwriteShare() > 0 && !run.stores.appends(store);
+    if (overwrites && keys.size > 0 && random.nextDouble() < writes.overwriteShare()) {
+      int at = random.nextInt(keys.size);
+      if (run.population.generation(keys.subjects[at]) == keys.generations[at]) {
+        return new Draft(keys.subjects[at], store, keys.generations[at], writer.nextId(), keys.keys[at]);
+      }
+    }
+    int subject;
+    int generation;
+    do {
+      subject = draw.live();
+      generation = run.population.generation(subject);
+    } while (generation % 2 == 0);
+    Draft draft = writer.draft(subject, store, generation);
+    if (overwrites) {
+      keys.add(draft, random);
+    }
+    return draft;
+  }
+
+  private void measure(Draft draft, int node, long dueUs, Outcome outcome, long doneUs) {
+    Meters meters = run.meters;
+    boolean accepted = outcome instanceof Outcome.Accepted;
+    if (accepted) {
+      meters.accepted.increment();
+      if (run.clock.measured(doneUs)) {
+        meters.acknowledged.increment();
+      }
+    } else if (Writer.erased(outcome)) {
+      return;
+    }
+    if (!run.clock.measured(dueUs) || run.health.excusedSince(node, dueUs)) {
+      return;
+    }
+    long waitUs = doneUs - dueUs;
+    meters.writesByStore.get(draft.store()).add(waitUs);
+    meters.bystanderStallUs.accumulate(waitUs);
+    if (!accepted) {
+      meters.bystanderFailures.increment();
+    }
+    for (Meters.Window window : meters.windows) {
+      if (window.covers(node, dueUs)) {
+        window.writes.add(waitUs);
+      }
+    }
+  }
+
+  /**
+   * A random sample of the keys written to one store. Drawing from it picks subjects with the skew
+   * of the writes, with no memory for each subject.
+   */
+  private static final class WrittenKeys {
+    private static final int CAPACITY = 1 << 16;
+
+    private final int[] subjects = new int[CAPACITY];
+    private final byte[] generations = new byte[CAPACITY];
+    private final long[] keys = new long[CAPACITY];
+    private int size;
+
+    void add(Draft draft, SplittableRandom random) {
+      int at = size < CAPACITY ? size++ : random.nextInt(CAPACITY);
+      subjects[at] = draft.subject();
+      generations[at] = (byte) draft.generation();
+      keys[at] = draft.key();
+    }
+  }
+}
