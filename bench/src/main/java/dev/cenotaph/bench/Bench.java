@@ -62,13 +62,17 @@ public final class Bench {
 
   private Result run() throws IOException, InterruptedException {
     ClusterFile cluster = site.prepare();
-    int tag = site.fresh() ? Long.hashCode(options.workload().seed()) : new SecureRandom().nextInt();
+    int tag =
+        site.fresh() ? Long.hashCode(options.workload().seed()) : new SecureRandom().nextInt();
     History history = Site.history(site.folder());
     Run started = new Run(options.workload(), cluster.map(), tag, history);
     run = started;
     Session session;
-    try (Clients clients = new Clients(cluster, started.stores, options.workload().writes().clients())) {
-      session = new Session(started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
+    try (Clients clients =
+        new Clients(cluster, started.stores, options.workload().writes().clients())) {
+      session =
+          new Session(
+              started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
       try {
         session.run();
       } finally {
@@ -78,7 +82,9 @@ public final class Bench {
       site.keepFolder();
       throw new IOException(
           "The run could not be finished: %s%nIts folder is kept: %s"
-              .formatted(Objects.toString(e.getMessage(), Throwables.getStackTraceAsString(e)), site.folder()),
+              .formatted(
+                  Objects.toString(e.getMessage(), Throwables.getStackTraceAsString(e)),
+                  site.folder()),
           e);
     }
     site.stopCluster();
@@ -97,7 +103,8 @@ public final class Bench {
     Findings findings = Checker.check(history);
     findings.examples().forEach(progress::say);
     progress.say(
-        "%,d events, %s".formatted(findings.events(), findings.clean() ? "no violation" : "VIOLATIONS"));
+        "%,d events, %s"
+            .formatted(findings.events(), findings.clean() ? "no violation" : "VIOLATIONS"));
     return findings;
   }
 

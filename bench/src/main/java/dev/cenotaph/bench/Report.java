@@ -11,8 +11,8 @@ import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.workload.Plan.Origin;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -82,7 +82,9 @@ final class Report {
 
   void addRecoveries(List<Recovery> recoveries) {
     put("recovery_s", recoveries.stream().map(r -> time(r.tookUs(), S)).toList());
-    put("recovery_write_p99_ms", recoveries.stream().map(r -> r.window().writes.percentileMs(99)).toList());
+    put(
+        "recovery_write_p99_ms",
+        recoveries.stream().map(r -> r.window().writes.percentileMs(99)).toList());
   }
 
   void addCpu(String whose, Duration cpu, Meters meters) {

@@ -89,7 +89,8 @@ final class Session {
       return;
     }
     if (site.fresh()) {
-      progress.phase("starting %d nodes in %s".formatted(machine.cluster().nodes().size(), site.folder()));
+      progress.phase(
+          "starting %d nodes in %s".formatted(machine.cluster().nodes().size(), site.folder()));
       machine.cluster().up();
       processes = new ProcessMeter(machine.cluster().nodes());
       run.tasks.start(processes::keepSampling);
@@ -102,13 +103,17 @@ final class Session {
     Preloader preloader = new Preloader(run, clients, writer);
     int erased = run.workload.subjects().alreadyErased();
     long startUs = run.clock.nowUs();
-    progress.phase("erasing %,d subjects".formatted(erased), () -> "%,d complete".formatted(preloader.done()));
+    progress.phase(
+        "erasing %,d subjects".formatted(erased), () -> "%,d complete".formatted(preloader.done()));
     preloader.erase();
     long erasedUs = run.clock.nowUs();
-    progress.phase("writing %,d rows".formatted(run.setUpRows), () -> "%,d written".formatted(preloader.done()));
+    progress.phase(
+        "writing %,d rows".formatted(run.setUpRows),
+        () -> "%,d written".formatted(preloader.done()));
     preloader.write();
     report.put("set_up_erasures_per_s", erased * US_PER_S / Math.max(1, erasedUs - startUs));
-    report.put("set_up_rows_per_s", run.setUpRows * US_PER_S / Math.max(1, run.clock.nowUs() - erasedUs));
+    report.put(
+        "set_up_rows_per_s", run.setUpRows * US_PER_S / Math.max(1, run.clock.nowUs() - erasedUs));
     awaitReplicas();
     rollbacks.takeCensus();
   }
@@ -172,7 +177,8 @@ final class Session {
 
   private void awaitReplicas() throws InterruptedException {
     progress.phase("waiting for the replicas");
-    run.tasks.awaitAll(replicas.stream().map(replica -> run.tasks.start(replica::catchUp)).toList());
+    run.tasks.awaitAll(
+        replicas.stream().map(replica -> run.tasks.start(replica::catchUp)).toList());
   }
 
   private synchronized String status() {

@@ -33,7 +33,8 @@ final class Site {
     this.options = options;
     Path parent =
         Objects.requireNonNullElse(options.dir(), Path.of(System.getProperty("java.io.tmpdir")));
-    folder = Files.createTempDirectory(Files.createDirectories(parent), "cenotaph-bench-").toRealPath();
+    folder =
+        Files.createTempDirectory(Files.createDirectories(parent), "cenotaph-bench-").toRealPath();
   }
 
   static History history(Path runFolder) {
@@ -51,7 +52,9 @@ final class Site {
   /** The folder of the cluster's {@code cluster.json}. */
   Path clusterDir() {
     Path given = options.cluster();
-    return given == null ? folder.resolve("cluster") : Objects.requireNonNull(given.toAbsolutePath().getParent());
+    return given == null
+        ? folder.resolve("cluster")
+        : Objects.requireNonNull(given.toAbsolutePath().getParent());
   }
 
   /** Null if the bench has no hand on the cluster's processes. */
@@ -64,7 +67,8 @@ final class Site {
     Workload workload = options.workload();
     boolean isolates = workload.faultsInTime().stream().anyMatch(f -> f.action() == Action.ISOLATE);
     Path given = options.cluster();
-    ClusterFile cluster = given == null ? layOut(isolates) : adopt(ClusterFile.read(given), isolates);
+    ClusterFile cluster =
+        given == null ? layOut(isolates) : adopt(ClusterFile.read(given), isolates);
     new Targets(cluster.map()).check(workload.faults());
     return cluster;
   }
@@ -109,12 +113,14 @@ final class Site {
 
   private ClusterFile adopt(ClusterFile cluster, boolean isolates) throws IOException {
     if (!options.workload().faultsInTime().isEmpty()) {
-      checkArgument(!isolates, "isolate needs a cluster that the bench starts; leave out --cluster");
+      checkArgument(
+          !isolates, "isolate needs a cluster that the bench starts; leave out --cluster");
       checkArgument(
           cluster.nodes().stream().allMatch(node -> Files.exists(Path.of(node.pidFile()))),
           "The workload has faults, but not all of the cluster's nodes run on this machine;"
               + " take the faults out of the file, and cause them from outside");
-      machine = new Machine(LocalCluster.of(Layout.open(clusterDir())), null, folder.resolve("disks"));
+      machine =
+          new Machine(LocalCluster.of(Layout.open(clusterDir())), null, folder.resolve("disks"));
     }
     return cluster;
   }

@@ -31,9 +31,7 @@ record ErasureRules(Setting setting, Timeline timeline) {
           setting.report(Violation.STALE_WRITE_ACCEPTED, write.store(), write);
         }
       } else if (event instanceof Served served) {
-        if (served.via() == Via.EXPORT
-            ? timeline.tombstonedThroughout(served.sentUs(), served.doneUs())
-            : timeline.surelyErased(served.generation(), served.sentUs())) {
+        if (timeline.surelyErased(served.generation(), served.sentUs())) {
           setting.report(Violation.ERASED_DATA_SERVED, served.store(), served);
         }
       } else if (event instanceof Row row) {
@@ -74,8 +72,7 @@ record ErasureRules(Setting setting, Timeline timeline) {
     if (count.rows() == 0 || erasedThrough == 0) {
       return;
     }
-    long newer =
-        events.stream().filter(event -> explainsRow(event, count, erasedThrough)).count();
+    long newer = events.stream().filter(event -> explainsRow(event, count, erasedThrough)).count();
     if (count.rows() > newer) {
       setting.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count);
     }

@@ -68,7 +68,8 @@ final class RowRules {
       }
     }
     for (JobDone job : jobs) {
-      checkOrigin(new Row(job.subject(), job.store(), job.generation(), job.key(), job.digest()), 0);
+      checkOrigin(
+          new Row(job.subject(), job.store(), job.generation(), job.key(), job.digest()), 0);
     }
     for (Row row : rows) {
       boolean appends = setting.stores().appends(row.store());

@@ -9,8 +9,7 @@ import dev.cenotaph.bench.workload.Values;
 import java.util.List;
 
 /** What all the rules share: the run's fixed facts, and where to report. */
-record Setting(
-    Stores stores, Names names, Values values, List<Outage> outages, Findings findings) {
+record Setting(Stores stores, Names names, Values values, List<Outage> outages, Findings findings) {
   Setting(Manifest manifest) {
     this(
         new Stores(manifest.cluster()),

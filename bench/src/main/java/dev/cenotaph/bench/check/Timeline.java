@@ -15,13 +15,12 @@ import java.util.List;
  * moment it was first sent, and has happened once it is acknowledged. Equal times prove no order.
  */
 final class Timeline {
-  /** The earliest time of each step towards one tombstone, and away from it. */
+  /** The earliest time of each step towards one tombstone. */
   static final class Tombstone {
     final long generation;
     long sentUs = NEVER;
     long ackedUs = NEVER;
     long completeUs = NEVER;
-    long reopenSentUs = NEVER;
     long erasureId;
     boolean fromSetUp;
 
@@ -50,9 +49,6 @@ final class Timeline {
       } else if (event instanceof Complete complete) {
         Tombstone tombstone = at(complete.generation());
         tombstone.completeUs = Math.min(tombstone.completeUs, complete.seenUs());
-      } else if (event instanceof Reopen reopen) {
-        Tombstone tombstone = at(reopen.generation() - 1);
-        tombstone.reopenSentUs = Math.min(tombstone.reopenSentUs, reopen.sentUs());
       }
     }
   }
@@ -92,11 +88,6 @@ final class Timeline {
       }
     }
     return false;
-  }
-
-  /** Whether the subject was certainly tombstoned from the one time to the other. */
-  boolean tombstonedThroughout(long fromUs, long toUs) {
-    return tombstones.stream().anyMatch(t -> t.ackedUs < fromUs && t.reopenSentUs > toUs);
   }
 
   /** The highest tombstone seen complete before the given time, or 0. */

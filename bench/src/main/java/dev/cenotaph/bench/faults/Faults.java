@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Carries out a workload's faults on a cluster on this machine, each on a thread of its own. */
 public final class Faults {
@@ -173,7 +172,8 @@ public final class Faults {
 
   private void backUp(int node) throws InterruptedException {
     String name = controls.get(node).name();
-    run.tasks.await(run.tasks.insist("back up " + name, () -> run.tasks.attempt(() -> operator.backup(name))));
+    run.tasks.await(
+        run.tasks.insist("back up " + name, () -> run.tasks.attempt(() -> operator.backup(name))));
     rollbacks.backedUp(node);
   }
 
@@ -197,7 +197,8 @@ public final class Faults {
         Duration.ofDays(1));
     long recoveredUs = Math.max(undone.servedUs(), erasures.olderCompleteUs(undone.endUs()));
     undone.window().close(recoveredUs);
-    return new Recovery(recoveredUs == NEVER ? NEVER : recoveredUs - undone.endUs(), undone.window());
+    return new Recovery(
+        recoveredUs == NEVER ? NEVER : recoveredUs - undone.endUs(), undone.window());
   }
 
   private List<Integer> resolve(Fault fault) throws InterruptedException {
@@ -209,14 +210,18 @@ public final class Faults {
     }
     AtomicReference<String> name = new AtomicReference<>("");
     run.tasks.await(
-        run.tasks.insist("find the leader", () -> run.tasks.attempt(() -> name.set(operator.leader()))));
+        run.tasks.insist(
+            "find the leader", () -> run.tasks.attempt(() -> name.set(operator.leader()))));
     int leader = run.stores.nodeNumber(requireNonNull(name.get()));
     if (fault.target().equals(Targets.LEADER)) {
       return List.of(leader);
     }
     List<Integer> followers = nodes.stream().filter(node -> node != leader).toList();
     return List.of(
-        followers.stream().filter(node -> !run.health.down(node)).findFirst().orElse(followers.get(0)));
+        followers.stream()
+            .filter(node -> !run.health.down(node))
+            .findFirst()
+            .orElse(followers.get(0)));
   }
 
   private void each(List<Integer> nodes, NodeStep step) throws InterruptedException {

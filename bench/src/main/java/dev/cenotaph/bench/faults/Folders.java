@@ -51,7 +51,8 @@ public final class Folders {
       for (Map.Entry<Path, BasicFileAttributes> entry : present.entrySet()) {
         Path name = entry.getKey();
         BasicFileAttributes file = entry.getValue();
-        Version version = new Version(file.fileKey(), file.size(), file.lastModifiedTime().toInstant());
+        Version version =
+            new Version(file.fileKey(), file.size(), file.lastModifiedTime().toInstant());
         if (file.isDirectory()) {
           Files.createDirectories(to.resolve(name));
         } else if (!version.equals(copied.get(name))) {

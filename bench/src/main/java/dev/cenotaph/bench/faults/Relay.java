@@ -197,7 +197,8 @@ public final class Relay implements Closeable {
     }
   }
 
-  private static <T> CompletionHandler<T, @Nullable Void> handler(Consumer<T> done, Runnable failed) {
+  private static <T> CompletionHandler<T, @Nullable Void> handler(
+      Consumer<T> done, Runnable failed) {
     return new CompletionHandler<>() {
       @Override
       public void completed(T result, @Nullable Void unused) {

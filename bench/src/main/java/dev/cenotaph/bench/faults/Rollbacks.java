@@ -3,6 +3,7 @@ package dev.cenotaph.bench.faults;
 import static dev.cenotaph.bench.history.Event.NEVER;
 import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
 
+import com.google.common.collect.Streams;
 import dev.cenotaph.bench.check.Findings;
 import dev.cenotaph.bench.load.AuditTrail;
 import dev.cenotaph.bench.load.ErasureTraffic;
@@ -10,15 +11,12 @@ import dev.cenotaph.bench.load.ErasureTraffic.Erasure;
 import dev.cenotaph.bench.load.Probes;
 import dev.cenotaph.bench.load.Run;
 import dev.cenotaph.bench.load.Throttle;
-import dev.cenotaph.bench.workload.Fault;
 import dev.cenotaph.bench.workload.Fault.Action;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
-import com.google.common.collect.Streams;
-import java.util.concurrent.CompletableFuture;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,7 +43,8 @@ public final class Rollbacks {
    *     erased between the copy and its return. 0 for a queue, whose rows come and go
    * @param erasedRecordsInLog the log records that the node's gate then refused, as audited
    * @param probesAnswered reads and raw counts of those subjects that it answered as it came back
-   * @param erasedRowsServed what the checker found served or counted by this store, in the whole run
+   * @param erasedRowsServed what the checker found served or counted by this store, in the whole
+   *     run
    */
   public record Evidence(
       String node,
@@ -76,7 +75,8 @@ public final class Rollbacks {
         .map(node -> run.stores.nodeNumber(node.name()))
         .filter(node -> run.stores.kind(run.stores.storeOf(node)) != StoreKind.QUEUE)
         .distinct()
-        .flatMap(node -> erasuresOn(node).map(erasure -> new Holding(node, erasure.target.subject())))
+        .flatMap(
+            node -> erasuresOn(node).map(erasure -> new Holding(node, erasure.target.subject())))
         .forEach(holding -> throttle.submit(() -> count(holding)));
     throttle.drain();
   }
@@ -96,7 +96,8 @@ public final class Rollbacks {
                   run.stores.node(node).name(),
                   rollback.action(),
                   undone(rollback)
-                      .mapToLong(e -> rowsAtStart.getOrDefault(new Holding(node, e.target.subject()), 0L))
+                      .mapToLong(
+                          e -> rowsAtStart.getOrDefault(new Holding(node, e.target.subject()), 0L))
                       .sum(),
                   audit.replayedRecords(node, rollback.atUs(), nextUs),
                   rollback.answers().sum(),
@@ -124,7 +125,8 @@ public final class Rollbacks {
 
   /** Asks a returning node for the erased subjects in its copy, from before it is ready. */
   void probe(int node) throws InterruptedException {
-    Rollback rollback = Streams.findLast(rollbacks.stream().filter(r -> r.node() == node)).orElse(null);
+    Rollback rollback =
+        Streams.findLast(rollbacks.stream().filter(r -> r.node() == node)).orElse(null);
     if (rollback == null) {
       return;
     }

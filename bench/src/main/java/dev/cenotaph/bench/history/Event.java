@@ -62,9 +62,6 @@ public sealed interface Event {
   /** The first sight of an erasure as complete. */
   record Complete(int subject, long generation, long seenUs) implements Event {}
 
-  /** A request to reopen the subject, whatever its outcome. */
-  record Reopen(int subject, long generation, long sentUs) implements Event {}
-
   /** How many records of intent the audit log has for the subject at the end. */
   record Intents(int subject, long count) implements Event {}
 
@@ -75,7 +72,7 @@ public sealed interface Event {
     EXPORT
   }
 
-  /** Rows were handed out, the oldest of this generation. An export does not say, and has 0. */
+  /** Rows were handed out, the oldest of this generation. */
   record Served(int subject, int store, Via via, long generation, long sentUs, long doneUs)
       implements Event {}
 

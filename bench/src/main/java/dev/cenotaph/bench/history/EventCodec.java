@@ -57,8 +57,6 @@ final class EventCodec {
       put(out, 'B', e.subject());
     } else if (event instanceof Complete e) {
       put(out, 'C', e.subject(), e.generation(), e.seenUs());
-    } else if (event instanceof Reopen e) {
-      put(out, 'O', e.subject(), e.generation(), e.sentUs());
     } else if (event instanceof Intents e) {
       put(out, 'I', e.subject(), e.count());
     } else {
@@ -72,7 +70,8 @@ final class EventCodec {
     int subject = in.readInt32();
     return switch (letter) {
       case 'W' -> readWrite(subject, in);
-      case 'R' -> new Row(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readFixed32());
+      case 'R' ->
+          new Row(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readFixed32());
       case 'J' ->
           new JobDone(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readFixed32());
       case 'S' ->
@@ -85,14 +84,19 @@ final class EventCodec {
               in.readInt64());
       case 'F' -> new Refused(subject, readRefusal(in), in.readInt64());
       case 'A' -> new Audited(subject, readRefusal(in));
-      case 'E' -> new Erase(subject, in.readInt64(), in.readInt64(), in.readInt64(), in.readInt64());
+      case 'E' ->
+          new Erase(subject, in.readInt64(), in.readInt64(), in.readInt64(), in.readInt64());
       case 'B' -> new ErasedBefore(subject);
       case 'C' -> new Complete(subject, in.readInt64(), in.readInt64());
-      case 'O' -> new Reopen(subject, in.readInt64(), in.readInt64());
       case 'I' -> new Intents(subject, in.readInt64());
       case 'N' ->
           new Count(
-              subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readInt64(), in.readBool());
+              subject,
+              in.readInt32(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readBool());
       default -> throw new IOException("The history is damaged: no event has the code " + letter);
     };
   }
@@ -119,7 +123,14 @@ final class EventCodec {
   }
 
   private static void put(CodedOutputStream out, Refusal r) throws IOException {
-    put(out, r.node(), r.bootId(), r.sequence(), r.reason().getNumber(), r.expected(), r.observed());
+    put(
+        out,
+        r.node(),
+        r.bootId(),
+        r.sequence(),
+        r.reason().getNumber(),
+        r.expected(),
+        r.observed());
   }
 
   private static void put(CodedOutputStream out, long... fields) throws IOException {

@@ -49,7 +49,11 @@ public final class AuditTrail {
 
   /** The log records that a node refused on replay from the one time to the other. */
   public long replayedRecords(int node, long fromUs, long toUs) {
-    return replayedByNodeAndTime.getOrDefault(node, new TreeMap<>()).subMap(fromUs, toUs).values().stream()
+    return replayedByNodeAndTime
+        .getOrDefault(node, new TreeMap<>())
+        .subMap(fromUs, toUs)
+        .values()
+        .stream()
         .mapToLong(Long::longValue)
         .sum();
   }

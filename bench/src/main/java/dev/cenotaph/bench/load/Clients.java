@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The apps' clients, each with its own connections, and the bench's own for operating and checks. */
+/**
+ * The apps' clients, each with its own connections, and the bench's own for operating and checks.
+ */
 public final class Clients implements Writer.Sink, AutoCloseable {
   private final List<CenotaphClient> apps;
   private final StoreClient[][] storesByApp;
@@ -25,7 +27,12 @@ public final class Clients implements Writer.Sink, AutoCloseable {
             .toList();
     storesByApp =
         apps.stream()
-            .map(app -> stores.all().mapToObj(s -> app.store(stores.name(s))).toArray(StoreClient[]::new))
+            .map(
+                app ->
+                    stores
+                        .all()
+                        .mapToObj(s -> app.store(stores.name(s)))
+                        .toArray(StoreClient[]::new))
             .toArray(StoreClient[][]::new);
     operator = new CenotaphClient(cluster, cluster.tokens().operator());
   }

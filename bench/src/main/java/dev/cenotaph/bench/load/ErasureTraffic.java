@@ -9,7 +9,6 @@ import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,7 +72,9 @@ public final class ErasureTraffic {
    */
   public long olderCompleteUs(long timeUs) {
     long lastUs = 0;
-    for (int i = 0; i < erasures.size() && erasures.get(i).sentUs < timeUs && lastUs != NEVER; i++) {
+    for (int i = 0;
+        i < erasures.size() && erasures.get(i).sentUs < timeUs && lastUs != NEVER;
+        i++) {
       lastUs = Math.max(lastUs, erasures.get(i).completeUs);
     }
     return lastUs;
@@ -92,7 +93,8 @@ public final class ErasureTraffic {
         to++;
       } while (to < erasures.size() && sameBurst(first, erasures.get(to).target));
       run.clock.sleepUntil(run.clock.atUs(first.atS()));
-      for (List<Erasure> batch : Lists.partition(erasures.subList(from, to), SUBJECTS_PER_REQUEST)) {
+      for (List<Erasure> batch :
+          Lists.partition(erasures.subList(from, to), SUBJECTS_PER_REQUEST)) {
         long nowUs = run.clock.nowUs();
         batch.forEach(erasure -> erasure.sentUs = nowUs);
         sent.addAndGet(batch.size());
@@ -136,7 +138,11 @@ public final class ErasureTraffic {
                   if (failure == null) {
                     acknowledged(batch, results, sentUs);
                   } else {
-                    batch.forEach(erasure -> run.history.add(new Event.Erase(erasure.target.subject(), TOMBSTONE, 0, sentUs, NEVER)));
+                    batch.forEach(
+                        erasure ->
+                            run.history.add(
+                                new Event.Erase(
+                                    erasure.target.subject(), TOMBSTONE, 0, sentUs, NEVER)));
                     run.tasks.retryGap().thenRun(() -> retry(batch));
                   }
                   return batch;
@@ -202,7 +208,6 @@ public final class ErasureTraffic {
     }
     int subject = erasure.target.subject();
     String id = run.names.subject(subject);
-    run.history.add(new Event.Reopen(subject, TOMBSTONE + 1, run.clock.nowUs()));
     run.tasks.watch(
         run.tasks
             .insist("reopen " + id, () -> authority.reopen(id, TOMBSTONE))

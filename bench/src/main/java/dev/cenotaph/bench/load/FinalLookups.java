@@ -24,7 +24,9 @@ public record FinalLookups(Run run, Probes probes, Operator operator) {
     IntStream.concat(
             run.plan.targets().stream().mapToInt(Target::subject),
             IntStream.range(0, sample).map(i -> run.population.erased(i * (fromSetUp / sample))))
-        .forEach(subject -> throttle.submit(() -> counts(subject).thenCompose(done -> intents(subject))));
+        .forEach(
+            subject ->
+                throttle.submit(() -> counts(subject).thenCompose(done -> intents(subject))));
     throttle.drain();
   }
 
@@ -35,7 +37,8 @@ public record FinalLookups(Run run, Probes probes, Operator operator) {
             .mapToObj(
                 store ->
                     run.tasks.insist(
-                        "count in " + run.stores.name(store), () -> probes.count(store, subject, true)))
+                        "count in " + run.stores.name(store),
+                        () -> probes.count(store, subject, true)))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -82,7 +82,8 @@ public final class FinalScan {
   private ByteString fetch(int store, Row row) throws InterruptedException {
     StoreClient client = clients.checking(store);
     return run.tasks
-        .await(run.tasks.insist("read a large row", () -> client.get(row.getSubject(), row.getKey())))
+        .await(
+            run.tasks.insist("read a large row", () -> client.get(row.getSubject(), row.getKey())))
         .map(Row::getValue)
         .orElse(ByteString.EMPTY);
   }

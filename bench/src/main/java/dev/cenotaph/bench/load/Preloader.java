@@ -2,11 +2,11 @@ package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.load.Writer.Draft;
+import dev.cenotaph.bench.workload.Plan;
 import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.bench.workload.Population;
-import dev.cenotaph.bench.workload.Workload;
-import dev.cenotaph.bench.workload.Plan;
 import dev.cenotaph.bench.workload.Stores;
+import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.protocol.Limits;
@@ -131,7 +131,8 @@ public final class Preloader {
     public void ended(Draft draft, int node, long dueUs, Outcome outcome, long doneUs) {
       if (!(outcome instanceof Outcome.Accepted)) {
         String name = run.stores.node(node).name();
-        run.tasks.fail(new IllegalStateException("Set-up cannot write to " + name + ": " + outcome));
+        run.tasks.fail(
+            new IllegalStateException("Set-up cannot write to " + name + ": " + outcome));
       }
       done.increment();
       room.release(weight(draft));

@@ -1,25 +1,26 @@
 package dev.cenotaph.bench.load;
 
-import dev.cenotaph.bench.history.Event;
-import dev.cenotaph.bench.history.Event.Via;
-import dev.cenotaph.client.StoreClient;
-import dev.cenotaph.protocol.v1.Row;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
+import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.history.Event.Via;
+import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.v1.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 
 /** The requests that look for a subject's rows. Each puts what it finds in the history. */
 public final class Probes {
   private static final int PAGE_ROWS = 100;
   private static final int EXPORTS_AT_ONCE = 16;
-  private static final ObjectReader EXPORTED_ROWS = Json.MAPPER.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectReader EXPORTED_ROWS =
+      Json.MAPPER.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final Run run;
   private final Clients clients;
@@ -56,7 +57,8 @@ public final class Probes {
         .count(run.names.subject(subject))
         .thenApply(
             rows -> {
-              run.history.add(new Event.Count(subject, store, rows, sentUs, run.clock.nowUs(), last));
+              run.history.add(
+                  new Event.Count(subject, store, rows, sentUs, run.clock.nowUs(), last));
               return rows;
             });
   }
@@ -82,8 +84,9 @@ public final class Probes {
     } finally {
       try (MappingIterator<JsonNode> rows = EXPORTED_ROWS.readValues(lines.toByteArray())) {
         while (rows.hasNextValue()) {
-          int store = run.stores.number(rows.nextValue().path("store").asText());
-          served(subject, store, Via.EXPORT, 0, sentUs);
+          JsonNode row = rows.nextValue();
+int store = run.stores.number(row.path("store").asText());
+served(subject, store, Via.EXPORT, row.path("generation").asLong(), sentUs);
         }
       }
     }

@@ -81,7 +81,8 @@ public final class ReplicaWatch {
         0,
         marker,
         run.clock.nowUs(),
-        (draft, to, dueUs, outcome, doneUs) -> accepted.complete(outcome instanceof Outcome.Accepted));
+        (draft, to, dueUs, outcome, doneUs) ->
+            accepted.complete(outcome instanceof Outcome.Accepted));
     return accepted;
   }
 
@@ -90,10 +91,12 @@ public final class ReplicaWatch {
     long fromUs = run.clock.nowUs();
     while (!run.tasks.await(shows(marker))) {
       long waitedUs = run.clock.nowUs() - fromUs;
-      if (waitedUs > LONGEST_LAG_US && !run.health.excusedSince(node, run.clock.nowUs() - LONGEST_LAG_US)) {
+      if (waitedUs > LONGEST_LAG_US
+          && !run.health.excusedSince(node, run.clock.nowUs() - LONGEST_LAG_US)) {
         throw new IllegalStateException(name() + " does not catch up with its primary");
       }
-      long gapUs = Math.min(SAMPLE_GAP_US, Math.max(SHORTEST_POLL_GAP_US, waitedUs / POLLS_PER_WAIT));
+      long gapUs =
+          Math.min(SAMPLE_GAP_US, Math.max(SHORTEST_POLL_GAP_US, waitedUs / POLLS_PER_WAIT));
       run.clock.sleepUntil(run.clock.nowUs() + gapUs);
     }
     return run.clock.nowUs() - fromUs;

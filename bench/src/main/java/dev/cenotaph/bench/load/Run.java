@@ -49,8 +49,7 @@ public final class Run {
     seeds = new SplittableRandom(~workload.seed());
     setUpRows = Preloader.rows(workload, stores, plan);
     long writes =
-        setUpRows
-            + (long) (workload.writes().perS() * (workload.warmupS() + workload.durationS()));
+        setUpRows + (long) (workload.writes().perS() * (workload.warmupS() + workload.durationS()));
     history =
         new Recorder(recordTo, writes * EVENTS_PER_WRITE + workload.subjects().alreadyErased());
   }

@@ -1,15 +1,13 @@
 package dev.cenotaph.bench.load;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -59,7 +57,10 @@ public final class Tasks implements AutoCloseable {
 
   /** Runs a short step, which must not block, after a delay. */
   public void after(long delayUs, Runnable step) {
-    timer.schedule(() -> watch(CompletableFuture.runAsync(step, Runnable::run)), delayUs, TimeUnit.MICROSECONDS);
+    timer.schedule(
+        () -> watch(CompletableFuture.runAsync(step, Runnable::run)),
+        delayUs,
+        TimeUnit.MICROSECONDS);
   }
 
   /** Fails the run if the future fails. */
@@ -137,7 +138,8 @@ public final class Tasks implements AutoCloseable {
                 System.nanoTime() - endNanos < 0
                     ? retryGap().thenCompose(due -> insist(what, request, endNanos))
                     : CompletableFuture.failedFuture(
-                        new IllegalStateException("Cannot " + what + ": " + thrown.getMessage(), thrown)));
+                        new IllegalStateException(
+                            "Cannot " + what + ": " + thrown.getMessage(), thrown)));
   }
 
   private void checkHealthy() throws InterruptedException {

@@ -15,6 +15,8 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ForkJoinPool;
@@ -33,6 +35,7 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
   private final Writer writer;
   private final int queue;
   private final int[] resultStores;
+  private final Set<Long> refusedAsErased = ConcurrentHashMap.newKeySet();
 
   private WorkerTraffic(Run run, Clients clients, Writer writer, int queue) {
     this.run = run;
@@ -77,20 +80,24 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
     }
     long askedUs = run.clock.us(job.requestedAtNanos());
     run.history.add(
-        new Event.Served(subject, queue, Event.Via.JOB, job.generation(), askedUs, run.clock.nowUs()));
+        new Event.Served(
+            subject, queue, Event.Via.JOB, job.generation(), askedUs, run.clock.nowUs()));
     double holdMs = run.workload.workers().holdMs().at(ThreadLocalRandom.current().nextDouble());
     CompletableFuture<Void> held = new CompletableFuture<>();
     run.tasks.after((long) (holdMs * 1000), () -> held.complete(null));
     return held.thenCompose(
-        done -> CompletableFuture.allOf(putResult(job, resultStores[0]), putResult(job, resultStores[1])));
+        done ->
+            CompletableFuture.allOf(
+                putResult(job, resultStores[0]), putResult(job, resultStores[1])));
   }
 
   @Override
   public Consumer<Outcome> sending(String store, Write write) {
     long id = Names.keyNumber(write.key());
     int subject = run.names.subjectNumber(write.subject());
-    return writer.track(
+    Consumer<Outcome> record = writer.track(
         new Draft(subject, run.stores.number(store), (int) write.generation(), id, id));
+    return record.andThen(outcome -> { if (Writer.erased(outcome)) { refusedAsErased.add(id); } });
   }
 
   @Override
@@ -111,7 +118,7 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
     return job.put(clients.store(client(), store), Names.key(id), writer.value(id, store))
         .whenComplete(
             (done, failure) -> {
-              boolean erased = failure instanceof Job.WriteException refused && Writer.erased(refused.outcome());
+              boolean erased = refusedAsErased.remove(id);
               if (!erased && run.clock.measured(dueUs) && !run.health.excusedSince(node, dueUs)) {
                 run.meters.bystanderStallUs.accumulate(run.clock.nowUs() - dueUs);
                 run.meters.bystanderFailures.add(failure == null ? 0 : 1);

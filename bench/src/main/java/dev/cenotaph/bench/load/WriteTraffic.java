@@ -36,7 +36,11 @@ public final class WriteTraffic implements OpenLoop.Sender {
   public static CompletableFuture<Void> start(Run run, Writer writer) {
     Workload.Writes writes = run.workload.writes();
     return OpenLoop.start(
-        run, writes.perS(), writes.bursts(), WRITES_PER_THREAD_S, () -> new WriteTraffic(run, writer));
+        run,
+        writes.perS(),
+        writes.bursts(),
+        WRITES_PER_THREAD_S,
+        () -> new WriteTraffic(run, writer));
   }
 
   @Override
@@ -60,7 +64,8 @@ public final class WriteTraffic implements OpenLoop.Sender {
     if (overwrites && keys.size > 0 && random.nextDouble() < writes.overwriteShare()) {
       int at = random.nextInt(keys.size);
       if (run.population.generation(keys.subjects[at]) == keys.generations[at]) {
-        return new Draft(keys.subjects[at], store, keys.generations[at], writer.nextId(), keys.keys[at]);
+        return new Draft(
+            keys.subjects[at], store, keys.generations[at], writer.nextId(), keys.keys[at]);
       }
     }
     int subject;

@@ -104,7 +104,8 @@ public final class Population {
       if (count == 0) {
         return NONE;
       }
-      return erased[count - 1 - random.nextInt(random.nextBoolean() ? count : Math.min(count, RECENT))];
+      return erased[
+          count - 1 - random.nextInt(random.nextBoolean() ? count : Math.min(count, RECENT))];
     }
   }
 }

@@ -1,0 +1,148 @@
+package dev.cenotaph.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.bench.Bench;
+import dev.cenotaph.bench.Options;
+import dev.cenotaph.bench.load.FinalLookups;
+import dev.cenotaph.bench.load.Operator;
+import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.store.Restore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    description = {
+      "Run a workload's traffic and faults, and check what clients saw against every promise.",
+      "Prints a JSON report as its last line, and exits with 1 on any violation."
+    },
+    sortOptions = false,
+    footer = {
+      "  cenotaph bench --workload workloads/small.json",
+      "  cenotaph bench --workload workloads/main.json --duration-s 60 --writes-per-s 300000"
+    })
+@SuppressWarnings("NullAway.Init")
+final class BenchCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--workload", paramLabel = "FILE", description = "What to run.")
+  @Nullable Path workload;
+
+  @Option(names = "--seed", paramLabel = "N", description = "In place of the file's seed.")
+  @Nullable Long seed;
+
+  @Option(names = "--duration-s", paramLabel = "S", description = "In place of duration_s.")
+  @Nullable Double durationS;
+
+  @Option(names = "--writes-per-s", paramLabel = "N", description = "In place of writes.per_s.")
+  @Nullable Double writesPerS;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description =
+          "Use the running cluster with this cluster.json, rather than a fresh one. The bench"
+              + " leaves its rows and tombstones there, and its workers consume every queued job.")
+  @Nullable Path cluster;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where to make the run's folder (default: the system's temporary folder).")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "The fresh cluster's first port (default: any that are free).")
+  @Nullable Integer basePort;
+
+  @Option(names = "--keep", description = "Keep the run's folder even if the run passes.")
+  boolean keep;
+
+  @Option(
+      names = "--recheck",
+      paramLabel = "FOLDER",
+      description = "Run nothing, and check the history in a run's kept folder again.")
+  @Nullable Path recheck;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Bench.Result result = run(spec.commandLine().getErr());
+    spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(result.report()));
+    return result.clean() ? 0 : Failure.Kind.FAILED.exitCode;
+  }
+
+  private Bench.Result run(PrintWriter log) throws IOException, InterruptedException {
+    if (recheck != null && workload == null) {
+      return Bench.recheck(recheck, log);
+    }
+    if (recheck != null || workload == null) {
+      throw new IllegalArgumentException("Give either --workload FILE or --recheck FOLDER");
+    }
+    checkArgument(cluster == null || basePort == null, "--base-port is for a fresh cluster");
+    // The JDK keeps five idle connections to a server, and would open a new one for most look-ups.
+    System.setProperty("http.maxConnections", Integer.toString(FinalLookups.SUBJECTS_AT_ONCE));
+    Workload toRun = Workload.read(workload).with(seed, durationS, writesPerS);
+    return Bench.run(new Options(toRun, cluster, dir, basePort, keep), Commands::new, log);
+  }
+
+  /** The code behind the operator's own commands. */
+  private record Commands(HttpApi http, Path clusterDir) implements Operator {
+    Commands(ClusterFile cluster, Path clusterDir) {
+      this(new HttpApi(cluster.map(), cluster.tokens().operator()), clusterDir);
+    }
+
+    @Override
+    public void audit(String subject, Consumer<JsonNode> events) throws IOException {
+      http.audit(subject, events);
+    }
+
+    @Override
+    public void export(String subject, OutputStream jsonLines) throws IOException {
+      http.export(subject, jsonLines);
+    }
+
+    @Override
+    public boolean ready(String node) {
+      try {
+        http.checkReady(node);
+        return true;
+      } catch (Failure | IOException notServing) {
+        return false;
+      }
+    }
+
+    @Override
+    public String leader() throws IOException {
+      return http.leader();
+    }
+
+    @Override
+    public void backup(String node) throws IOException {
+      http.backup(node);
+    }
+
+    @Override
+    public Instant restore(String node) throws IOException {
+      return Instant.ofEpochMilli(Restore.newest(Layout.open(clusterDir).config(node)).takenAtMs());
+    }
+  }
+}
