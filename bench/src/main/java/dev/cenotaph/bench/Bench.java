@@ -3,11 +3,13 @@ package dev.cenotaph.bench;
 import com.google.common.base.Throwables;
 import dev.cenotaph.bench.check.Checker;
 import dev.cenotaph.bench.check.Findings;
+import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.history.Manifest;
 import dev.cenotaph.bench.load.Clients;
 import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.ExitGuard;
 import dev.cenotaph.protocol.config.ClusterFile;
 import java.io.IOException;
@@ -26,6 +28,7 @@ public final class Bench {
   private final Progress progress;
   private final Site site;
   private volatile @Nullable Run run;
+  private volatile boolean keepFolder;
 
   /** The report, and whether the history kept every promise. */
   public record Result(Map<String, @Nullable Object> report, boolean clean) {}
@@ -79,7 +82,7 @@ public final class Bench {
         started.tasks.close();
       }
     } catch (IOException | RuntimeException e) {
-      site.keepFolder();
+      keepFolder = true;
       throw new IOException(
           "The run could not be finished: %s%nIts folder is kept: %s"
               .formatted(
@@ -87,12 +90,12 @@ public final class Bench {
                   site.folder()),
           e);
     }
-    site.stopCluster();
+    site.release();
     started.history.finish(
         new Manifest(Manifest.FORMAT, tag, options.workload(), cluster.map(), session.outages()));
     Findings findings = check(history, progress);
     if (!findings.clean() || options.keep()) {
-      site.keepFolder();
+      keepFolder = true;
       progress.say("to check this run again: cenotaph bench --recheck " + site.folder());
     }
     return new Result(session.report(findings).fields(), findings.clean());
@@ -110,12 +113,16 @@ public final class Bench {
 
   /** The run's threads stop first, or a fault could start a node that nothing would stop. */
   private void cleanUp() {
+    // Read first: being stopped fails the run, and that is no reason to keep its folder.
+    boolean keep = keepFolder;
     Run started = run;
     if (started != null) {
       started.tasks.close();
       started.history.stop();
     }
-    site.stopCluster();
-    site.deleteUnlessKept();
+    site.release();
+    if (!keep) {
+      Io.run(() -> Folders.delete(site.folder()));
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.cenotaph.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.faults.Machine;
 import dev.cenotaph.bench.faults.Relay;
 import dev.cenotaph.bench.faults.Targets;
@@ -12,6 +11,7 @@ import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
@@ -27,7 +27,6 @@ final class Site {
   private final Options options;
   private final Path folder;
   private @Nullable Machine machine;
-  private volatile boolean keep;
 
   Site(Options options) throws IOException {
     this.options = options;
@@ -73,24 +72,22 @@ final class Site {
     return cluster;
   }
 
-  void keepFolder() {
-    keep = true;
-  }
-
-  /** Kills a fresh cluster. A given one is left running. */
-  synchronized void stopCluster() {
-    if (machine != null && fresh()) {
+  /** Kills a fresh cluster. A given one is left running, with no fault still upon it. */
+  synchronized void release() {
+    if (machine == null) {
+      return;
+    }
+    if (fresh()) {
       machine.cluster().killAll();
-      Relay relay = machine.relay();
-      if (relay != null) {
-        Io.run(relay::close);
+    } else {
+      for (LocalNode node : machine.cluster().nodes()) {
+        node.resume();
+        Io.run(node::start);
       }
     }
-  }
-
-  void deleteUnlessKept() {
-    if (!keep) {
-      Io.run(() -> Folders.delete(folder));
+    Relay relay = machine.relay();
+    if (relay != null) {
+      Io.run(relay::close);
     }
   }
 

@@ -11,7 +11,6 @@ import dev.cenotaph.bench.history.Event.Intents;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Served;
-import dev.cenotaph.bench.history.Event.Via;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import java.util.List;

@@ -6,7 +6,6 @@ import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Complete;
 import dev.cenotaph.bench.history.Event.Erase;
 import dev.cenotaph.bench.history.Event.ErasedBefore;
-import dev.cenotaph.bench.history.Event.Reopen;
 import java.util.ArrayList;
 import java.util.List;
 

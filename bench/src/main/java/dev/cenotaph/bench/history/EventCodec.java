@@ -12,7 +12,6 @@ import dev.cenotaph.bench.history.Event.JobDone;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
-import dev.cenotaph.bench.history.Event.Reopen;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Served;
 import dev.cenotaph.bench.history.Event.Via;

@@ -85,8 +85,8 @@ public final class Probes {
       try (MappingIterator<JsonNode> rows = EXPORTED_ROWS.readValues(lines.toByteArray())) {
         while (rows.hasNextValue()) {
           JsonNode row = rows.nextValue();
-int store = run.stores.number(row.path("store").asText());
-served(subject, store, Via.EXPORT, row.path("generation").asLong(), sentUs);
+          int store = run.stores.number(row.path("store").asText());
+          served(subject, store, Via.EXPORT, row.path("generation").asLong(), sentUs);
         }
       }
     }

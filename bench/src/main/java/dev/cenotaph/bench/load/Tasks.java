@@ -126,7 +126,9 @@ public final class Tasks implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     threads.shutdownNow();
-    Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(10));
+    // One that is still running by then is stuck in a request, and is a daemon.
+    boolean unused =
+        Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(10));
   }
 
   private <T> CompletableFuture<T> insist(

@@ -16,9 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -95,9 +95,15 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
   public Consumer<Outcome> sending(String store, Write write) {
     long id = Names.keyNumber(write.key());
     int subject = run.names.subjectNumber(write.subject());
-    Consumer<Outcome> record = writer.track(
-        new Draft(subject, run.stores.number(store), (int) write.generation(), id, id));
-    return record.andThen(outcome -> { if (Writer.erased(outcome)) { refusedAsErased.add(id); } });
+    Consumer<Outcome> record =
+        writer.track(
+            new Draft(subject, run.stores.number(store), (int) write.generation(), id, id));
+    return record.andThen(
+        outcome -> {
+          if (Writer.erased(outcome)) {
+            refusedAsErased.add(id);
+          }
+        });
   }
 
   @Override
