@@ -40,7 +40,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       ExportCommand.class,
       AuditCommand.class,
-      ReopenCommand.class
+      ReopenCommand.class,
+      BenchCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

@@ -33,7 +33,7 @@ public final class Checker {
 
   private void checkPart(Path part) {
     try {
-      int kib = (int) Math.min(heapKib, Files.size(part) * HEAP_PER_FILE_BYTE >> 10);
+      int kib = (int) Math.min(heapKib, Files.size(part) * HEAP_PER_FILE_BYTE / 1024);
       freeKib.acquireUninterruptibly(kib);
       try {
         checkEvents(History.read(part));
