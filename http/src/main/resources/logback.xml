@@ -8,6 +8,8 @@
   <logger name="dev.cenotaph" level="${CENOTAPH_LOG:-INFO}"/>
   <!-- HttpServer reports Javalin's failures itself, in one line and without the request's path. -->
   <logger name="io.javalin" level="OFF"/>
+  <!-- It warns at length about every dead peer. The authority logs changes of leader itself. -->
+  <logger name="org.apache.ratis.grpc" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
   <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
     <appender-ref ref="stderr"/>
   </root>

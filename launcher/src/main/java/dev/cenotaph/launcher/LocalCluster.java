@@ -122,7 +122,7 @@ public final class LocalCluster {
         && waited.elapsed().compareTo(STOP_GRACE) < 0) {
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
-    nodes.forEach(LocalNode::kill);
+    LocalNode.killAll(nodes);
   }
 
   /** Stops every node: the stores first, so that they can still reach the authority as they end. */
@@ -133,6 +133,6 @@ public final class LocalCluster {
 
   /** Kills every node at once, for a cluster that is about to be thrown away. */
   public void killAll() {
-    nodes().parallelStream().forEach(LocalNode::kill);
+    LocalNode.killAll(nodes());
   }
 }

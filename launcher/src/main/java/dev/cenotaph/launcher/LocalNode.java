@@ -124,11 +124,21 @@ public final class LocalNode {
 
   /** Sends SIGKILL, and returns once the process has let go of its files and ports. */
   public void kill() {
-    pid().stream().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+    sendKill();
     while (isRunning()) {
       Uninterruptibles.sleepUninterruptibly(EXIT_POLL);
     }
     Io.run(() -> Files.deleteIfExists(folder.pidFile()));
+  }
+
+  /** Kills them all before it waits for any, since a process can take a while to end. */
+  static void killAll(List<LocalNode> nodes) {
+    nodes.forEach(LocalNode::sendKill);
+    nodes.forEach(LocalNode::kill);
+  }
+
+  private void sendKill() {
+    pid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
   }
 
   public void pause() {

@@ -25,7 +25,7 @@ final class Startup implements AutoCloseable {
 
   private synchronized void abandon() {
     abandoned = true;
-    started.forEach(LocalNode::kill);
+    LocalNode.killAll(started);
   }
 
   @Override

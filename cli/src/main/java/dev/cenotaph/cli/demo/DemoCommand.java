@@ -52,6 +52,10 @@ public final class DemoCommand implements Callable<Integer> {
           Operator operator = new Operator(layout.cluster());
           Business business = new Business(app, layout.cluster().stores())) {
         new Story(narrator, stage, operator, business).tell();
+      } catch (IOException | RuntimeException e) {
+        // After Ctrl-C, whatever failed did so because the cluster was taken away.
+        stage.checkNotCleared();
+        throw e;
       }
     }
     narrator.finish();

@@ -85,7 +85,7 @@ final class Stage {
     return Objects.requireNonNull(cluster);
   }
 
-  private void checkNotCleared() {
+  synchronized void checkNotCleared() {
     if (cleared) {
       throw new Failure(Failure.Kind.FAILED, "Interrupted");
     }

@@ -2,9 +2,9 @@ package dev.cenotaph.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  */
 public record RowCounts(String subject, Map<String, Long> rows, List<String> unknown) {
   static RowCounts of(JsonNode preview) {
-    Map<String, Long> rows = new LinkedHashMap<>();
+    Map<String, Long> rows = new TreeMap<>();
     List<String> unknown = new ArrayList<>();
     preview
         .path("stores")
