@@ -22,8 +22,8 @@ import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
+import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -53,11 +53,12 @@ final class Lane implements Closeable {
   private final ThreadLoop thread = new ThreadLoop("search-lane");
   private final Semaphore room = new Semaphore(QUEUE_BYTES);
   private long unrefreshedBytes;
+  private boolean closed;
 
   Lane(Path folder, Analyzer analyzer) throws IOException {
     this.folder = folder;
     DurableFiles.createFolder(folder);
-    directory = FSDirectory.open(folder);
+    directory = IndexFiles.open(folder);
     if (DirectoryReader.indexExists(directory)) {
       String format = SegmentInfos.readLatestCommit(directory).getUserData().get(FORMAT_KEY);
       if (!FORMAT.equals(format)) {
@@ -72,6 +73,7 @@ final class Lane implements Closeable {
             new IndexWriterConfig(analyzer)
                 .setIndexDeletionPolicy(commits)
                 .setCommitOnClose(false)
+                .setMergePolicy(IndexFiles.mergePolicy())
                 .setMaxFullFlushMergeWaitMillis(0));
     writer.setLiveCommitData(Map.of(FORMAT_KEY, FORMAT).entrySet());
     readers = new ReaderManager(writer);
@@ -150,11 +152,18 @@ final class Lane implements Closeable {
 
   @Override
   public void close() throws IOException {
+    synchronized (this) {
+      closed = true;
+    }
     thread.close();
     IOUtils.close(readers, writer, directory);
   }
 
-  private void enqueue(long bytes, Io.Action work) {
+  /** The lock keeps a caller from waiting for work that a closed thread would drop. */
+  private synchronized void enqueue(long bytes, Io.Action work) {
+    if (closed) {
+      throw new AlreadyClosedException("The engine is closed");
+    }
     int permits = (int) Math.min(bytes, QUEUE_BYTES);
     room.acquireUninterruptibly(permits);
     thread.execute(

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.QueryTimeoutImpl;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -31,6 +32,8 @@ import org.apache.lucene.search.TopScoreDocCollectorManager;
 final class Queries {
   /** Also keeps a query's clauses and nesting far below what Lucene and the stack allow. */
   private static final int MAX_LENGTH = 256;
+
+  private static final long MAX_MILLIS = 5000;
 
   private static final int SYNTAX =
       ~(SimpleQueryParser.FUZZY_OPERATOR | SimpleQueryParser.NEAR_OPERATOR);
@@ -55,7 +58,9 @@ final class Queries {
     IndexSearcher searcher = new IndexSearcher(reader);
     // Lucene's cache is static, and would keep the words of queries.
     searcher.setQueryCache(null);
+    searcher.setTimeout(new QueryTimeoutImpl(MAX_MILLIS));
     ScoreDoc[] hits = searcher.search(query, new Shown(limit, filter)).scoreDocs;
+    checkArgument(!searcher.timedOut(), "The query ran for over %s ms; narrow it", MAX_MILLIS);
     List<Documents.Source> sources = new ArrayList<>();
     for (ScoreDoc hit : hits) {
       LeafReaderContext leaf = reader.leaves().get(ReaderUtil.subIndex(hit.doc, reader.leaves()));

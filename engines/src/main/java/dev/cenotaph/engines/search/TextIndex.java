@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -60,9 +61,11 @@ final class TextIndex implements Closeable {
 
   /** Counts each target's documents. */
   long[] count(List<Target> targets) throws IOException {
-    ListMultimap<Lane, Integer> parts =
-        Multimaps.index(
-            IntStream.range(0, targets.size()).iterator(), i -> laneOf(targets.get(i).subject()));
+    ListMultimap<Lane, Integer> parts = ArrayListMultimap.create();
+    IntStream.range(0, targets.size())
+        .boxed()
+        .sorted(Comparator.comparing(i -> targets.get(i).subject()))
+        .forEach(i -> parts.put(laneOf(targets.get(i).subject()), i));
     catchUp(parts.keySet());
     long[] counts = new long[targets.size()];
     for (Lane lane : parts.keySet()) {

@@ -1,0 +1,45 @@
+package dev.cenotaph.engines.search;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FileSwitchDirectory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.store.NRTCachingDirectory;
+
+/** How a lane's segments are stored, read and merged. */
+final class IndexFiles {
+  /** Small segments are merged away within seconds, so they stay in memory until a commit. */
+  private static final int SMALL_SEGMENT_MIB = 4;
+
+  private static final int SMALL_SEGMENTS_TOTAL_MIB = 24;
+
+  /** Below the size of a refresh's segment, or Lucene would merge the same documents repeatedly. */
+  private static final double FLOOR_SEGMENT_MIB = 0.1;
+
+  /**
+   * Postings, positions and doc values: large, and read in order. If they were mapped, merges would
+   * draw them all into the process's resident memory.
+   */
+  private static final Set<String> UNMAPPED = Set.of("doc", "pos", "dvd");
+
+  private IndexFiles() {}
+
+  static Directory open(Path folder) throws IOException {
+    return new NRTCachingDirectory(
+        new FileSwitchDirectory(
+            UNMAPPED, new NIOFSDirectory(folder), new MMapDirectory(folder), true),
+        SMALL_SEGMENT_MIB,
+        SMALL_SEGMENTS_TOTAL_MIB);
+  }
+
+  static MergePolicy mergePolicy() {
+    TieredMergePolicy policy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MIB);
+    policy.setMaxCFSSegmentSizeMB(SMALL_SEGMENT_MIB);
+    return policy;
+  }
+}
