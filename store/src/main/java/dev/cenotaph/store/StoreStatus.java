@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param notFollowing on a replica, why it is not following its primary, or null if it is
  * @param durableOffset the end of the log; on a replica, of the primary's log as last heard
  * @param appliedOffset how much of the log the engine holds
- * @param logStartOffset the first offset that a primary's log still covers
+ * @param logStartOffset a primary's log holds the records after this one
  * @param replicaLagMs on a replica, how long it has known of a record without having applied it
  * @param replayedRecords log records that passed the gate on replay, and were applied
  * @param replayRefusedRecords log records that the gate refused on replay

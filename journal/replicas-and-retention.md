@@ -1,0 +1,52 @@
+# Replicas, backups and retention
+
+## Problem
+
+The log must not grow for ever, yet any data folder, however old, must roll forward. A replica must
+stay within a second of its primary without slowing it.
+
+## Feeding a replica
+
+| option | verdict |
+|---|---|
+| Push each frame from the log's thread | Least lag, but it needs a queue for each replica, a rule for when that fills, and a second path for catching up. Not built. |
+| **A thread for each replica reads the files, and polls every 10 ms at the end** | One path for following and catching up, nothing on the write path, and no memory held for a slow replica. Chosen. |
+
+Frames travel as they lie on disk, so a record is encoded once. Lag was timed from outside: read the
+primary's durable offset, then poll the replica until it has applied that far. At 150,000 writes/s of
+200 bytes for 15 s, on a 32-core machine shared at a load average of about 55, 206 samples gave a
+median of 15 ms and a maximum of 153 ms. At a load average of 110 they were 31 ms and 232 ms.
+
+## When a replica serves
+
+Two rules pull against each other: a node with an old disk must catch up before it answers, and a
+replica should answer while its primary is down. A replica cannot see from its data folder that the
+folder is old, so it keeps its last checkpoint's offset beside its fences. With a silent primary it
+serves only if the data reaches that far.
+
+A replica that is ahead of its primary could simply reseed. That would destroy the last copy of the
+writes that the primary has lost, unasked. So it stops following instead. Accepting the loss on the
+primary moves the log's start past every replica, and they then reseed by the ordinary rule.
+
+## Retention
+
+A backup at every fixed amount of log would make the total cost quadratic in the store's size
+wherever a backup must copy, so the interval grows to a quarter of the last backup. Replicas do not
+hold the log back, because a dead one would fill the disk. Instead 128 MiB is always kept, so that two
+backups in quick succession do not make a healthy replica reseed.
+
+After 4.8 million writes of 200 bytes the data took 1,143 MiB and the log 272 MiB. The two backups
+took 1,212 MiB beyond what they shared with the data: RocksDB had compacted away the files that they
+link to. Hard links make a backup quick, but on a busy store they do not make it small.
+
+## Recovery times
+
+The same store, from starting the process to `/readyz`, on the shared machine at load averages
+between 60 and 115, one run each. Every hundredth subject was then counted on both nodes, and none
+had fewer rows than had been acknowledged.
+
+| event | work | time |
+|---|---|---|
+| SIGKILL under 150,000 writes/s | replay 175,032 records | 4.0 s |
+| primary's data folder deleted | copy the backup, replay 59,399 records | 3.4 s |
+| replica's data folder deleted | fetch the backup over loopback, replay 59,399 records | 8.6 s |
