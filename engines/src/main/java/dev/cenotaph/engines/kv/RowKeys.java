@@ -3,9 +3,9 @@ package dev.cenotaph.engines.kv;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Base64;
 
 /**
  * Keys that keep a subject's entries together: a hash of the subject, the subject, a zero, the row
@@ -14,6 +14,8 @@ import java.util.Base64;
  */
 public final class RowKeys {
   static final int HASH_BYTES = Long.BYTES;
+
+  private static final BaseEncoding CURSORS = BaseEncoding.base64Url().omitPadding();
 
   private RowKeys() {}
 
@@ -47,7 +49,7 @@ public final class RowKeys {
 
   /** The cursor that continues after an entry. It gives the entry's key away. */
   public static String cursor(byte[] entry) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(entry);
+    return CURSORS.encode(entry);
   }
 
   /** Where a listing of the keys with this prefix starts or continues. */
@@ -55,7 +57,7 @@ public final class RowKeys {
     if (cursor.isEmpty()) {
       return prefix;
     }
-    byte[] entry = Base64.getUrlDecoder().decode(cursor);
+    byte[] entry = CURSORS.canDecode(cursor) ? CURSORS.decode(cursor) : new byte[0];
     if (entry.length <= HASH_BYTES
         || !startsWith(entry, prefix)
         || !startsWith(entry, prefix(subject(entry)))) {
