@@ -1,0 +1,97 @@
+# The key-value and queue engines on RocksDB
+
+## The problem
+
+A node must take over 100,000 writes/s for minutes without stalling, sweep 100,000 absent subjects a second during a
+bulk erasure, and remove a 700,000-row subject in well under a second. A queue must do the same with millions of jobs
+waiting.
+
+## How it was measured
+
+A throw-away program drove the engine directly from one thread: 200-byte values that compress 2:1, random keys,
+40M subjects with a Zipf exponent of 0.8, batches of 2,000, and one subject of about 700,000 rows spread through the
+load. The machine was a 32-core AMD EPYC virtual machine **shared with other builds and clusters**, and each figure is
+one run. Compare only the rows of one table, which ran at the same time. CPU is the whole process's, compaction
+included.
+
+## Writes
+
+10M rows, load average 5 to 8:
+
+| Option | Writes/s in `apply` | CPU s per million | Bytes written |
+|---|---|---|---|
+| Levelled compaction, 64 MiB memtables | 374,000 | 7.5 | 6.6 GB |
+| Universal compaction, 64 MiB | 385,000 | 6.1 | 4.7 GB |
+| Universal, 64 MiB, hashed skip list | 359,000, with stalls | 6.7 | 4.3 GB |
+| **Universal, 16 MiB** | 601,000 | 5.5 | 5.0 GB |
+
+A large memtable was the first guess, and wrong. The likely reason is that an insert pays for the cache misses of its
+walk through the skip list. Memtables of 8 MiB, merged four at a flush, were a tenth faster than 16 MiB but stalled.
+With four memtables of 16 MiB there were stalls too, and with twelve and a second flush thread there were none.
+
+Splitting a large batch over four threads was built and removed. 10M rows, load average 13 to 14:
+
+| Option | Writes/s in `apply` | CPU s per million |
+|---|---|---|
+| One thread, 32 MiB | 339,000 | 7.2 |
+| Four threads, 32 MiB | 318,000 | 8.7 |
+| Four threads with `unordered_write`, 32 MiB | 566,000 | 8.0 |
+| **One thread, 16 MiB** | 444,000 | 7.1 |
+| Four threads with `unordered_write`, 16 MiB | 542,000 | 8.8 |
+
+The gain needs `unordered_write`, which gives up immutable views for readers, and it costs CPU that a full machine
+does not have. **A million writes/s on one node is not reached**; that takes shards. It is worth trying again on a
+quiet machine.
+
+## Absent subjects
+
+Keys begin with an 8-byte hash of the subject, because the Java binding offers only fixed-length prefixes for Bloom
+filters. One iterator serves a whole batch of targets. 10M rows, load average near 100:
+
+| Filters | Swept a second | Verified a second |
+|---|---|---|
+| Partitioned, in the block cache | 84,000 | 85,000 |
+| Whole, in the block cache | 114,000 | 124,000 |
+| **Whole, held by each open file** | 193,000 | 212,000 |
+
+At 45M rows the partitioned filters fell to 28,000 a second, and the chosen ones gave 128,000 (separate runs, at load
+averages of 96 and 59). The price is memory outside the cache's limit: 14 bits for each subject in each file, so at
+most 175 MB for 100M rows. A node with a billion rows should go back to partitions.
+
+## Large subjects
+
+| Deleting 714,000 rows in chunks of 5,000 | Sweep | Verify |
+|---|---|---|
+| A tombstone for each row (16 MiB memtables) | 1,008 ms | 278 ms |
+| **A range tombstone for each run of 256 or more** (64 MiB) | 368 ms | 3 ms |
+
+The sweep still reads every key, to count it and to spare a reopened subject's rows. A bookmark lets each chunk start
+where the last one stopped, and any write that could land behind it drops it. The verifier never sees a bookmark.
+
+## The result
+
+The final options, 45M rows (6.8 GB), written as fast as possible for three minutes at a load average of 60 to 100:
+258,000 writes/s, 8.0 CPU s per million, no RocksDB stall, the slowest `apply` 160 ms, and 780 MB resident with a
+512 MB heap. The 703,000-row subject took 601 ms to sweep and 13 ms to verify, against 656 ms and 4 ms for 714,000 rows
+in a store of 10M. A run paced at 150,000 writes/s for five minutes, before the change to the filters, also had no
+stall. Ten minutes has not been run.
+
+## The queue
+
+Records are keyed by job id, so that taking jobs is one sequential read, and a second table indexes them by subject.
+
+- **Index order.** The first index was by subject, key and id, to make `get` a seek. A sweep then deleted records in
+  random order, and 714,000 jobs took 2.0 to 2.3 s. By subject and id they take 0.46 to 0.73 s. `get` and delete by key
+  now read the subject's whole index, which a queue's users rarely ask for.
+- **No tombstones in the way.** First deliveries follow a cursor that passes each id once, and an empty queue is
+  answered without a read. With 4.3M jobs waiting, taking 100 at a time and acknowledging them ran at 215,000 jobs/s.
+  After a restart the cursor starts again from the first id, once.
+- **A first delivery writes no record.** One saved mark says how far first deliveries have got. Only a redelivery
+  rewrites its job.
+- **Visibility is kept in memory**, for at most 500,000 jobs. Hand-outs are not in the write log, so saving their
+  deadlines could not make them exact. A restart hands taken jobs out again early, which at-least-once allows.
+
+## Left for a patrol and a purge
+
+`Table.inOrder` reads every record with no filter or index. Deleted bytes stay in table files until a compaction, and
+the keys at a file's two ends stay in RocksDB's manifest until that is rewritten.
