@@ -2,15 +2,13 @@ package dev.cenotaph.authority.replication;
 
 import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.StartupGate.Inquiry;
+import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import java.io.IOException;
-import java.security.SecureRandom;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
@@ -19,21 +17,22 @@ import org.slf4j.LoggerFactory;
 /** Does the polling that the {@link StartupGate} needs, and has Ratis act on its decisions. */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
-  private static final int STEPS_PER_POLL = 4;
+  private static final int STEPS_PER_POLL = 3;
   private static final int STEPS_PER_WARNING = 400;
 
   private final Seat seat;
   private final StartupGate gate;
   private final RatisServer server;
   private final Peers peers;
-  private final long bootId = new SecureRandom().nextLong();
+  private final long bootId;
   private final LogPosition lastAtStart;
   private final AtomicReference<Optional<Floor>> found = new AtomicReference<>(Optional.empty());
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
   private long steps;
   private boolean standing;
 
-  Admission(Seat seat, StartupGate gate, RatisServer server, Peers peers) {
+  Admission(Seat seat, StartupGate gate, RatisServer server, Peers peers, long bootId) {
+    this.bootId = bootId;
     this.seat = seat;
     this.gate = gate;
     this.server = server;
@@ -69,16 +68,16 @@ final class Admission {
   }
 
   private void poll() {
-    List<CompletableFuture<Standing>> answers =
-        peers.pollAll(PollRequest.newBuilder().setBootId(bootId));
+    Poll poll = gate.beginPoll(lastAtStart);
     Polls.decide(
-            answers,
-            heard -> gate.floorOf(heard.stream().map(Admission::report).toList(), lastAtStart))
+            peers.pollAll(PollRequest.newBuilder().setBootId(bootId)),
+            heard -> gate.floorOf(poll, heard.stream().map(Admission::report).toList()))
         .thenAccept(floor -> floor.ifPresent(any -> found.set(floor)));
   }
 
   private static Report report(Standing standing) {
     return new Report(
+        standing.getBootId(),
         standing.getTerm(),
         new LogPosition(standing.getLastTerm(), standing.getLastIndex()),
         standing.getCaughtUp(),

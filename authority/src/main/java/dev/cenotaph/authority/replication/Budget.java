@@ -1,36 +1,23 @@
 package dev.cenotaph.authority.replication;
 
-import com.google.protobuf.ByteString;
-import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/** Bounds the commands in flight, by size and by number. */
-final class Budget {
-  static final int BYTES = 64 << 20;
-  static final int COMMANDS = 4096;
+/** Bounds the work in flight, and turns away what does not fit. Any thread may call. */
+public final class Budget {
+  private final Semaphore free;
+  private final Supplier<RuntimeException> refusal;
 
-  private final Semaphore freeBytes = new Semaphore(BYTES);
+  public Budget(int capacity, Supplier<RuntimeException> refusal) {
+    free = new Semaphore(capacity);
+    this.refusal = refusal;
+  }
 
-  /** Starts the work if the command is valid and there is room for it, until the work ends. */
-  CompletableFuture<ByteString> spend(
-      ByteString command, Supplier<CompletableFuture<ByteString>> work) {
-    if (command.isEmpty() || command.size() > Group.COMMAND_BYTES) {
-      return CompletableFuture.failedFuture(
-          Status.INVALID_ARGUMENT
-              .withDescription("A command must have 1 to " + Group.COMMAND_BYTES + " bytes")
-              .asRuntimeException());
+  public <T> CompletableFuture<T> spend(int cost, Supplier<CompletableFuture<T>> work) {
+    if (!free.tryAcquire(cost)) {
+      return CompletableFuture.failedFuture(refusal.get());
     }
-    int cost = Math.max(command.size(), BYTES / COMMANDS);
-    if (!freeBytes.tryAcquire(cost)) {
-      return CompletableFuture.failedFuture(
-          Status.RESOURCE_EXHAUSTED
-              .withDescription("Too many commands are waiting to commit")
-              .asRuntimeException());
-    }
-    CompletableFuture<ByteString> result = work.get();
-    result.whenComplete((answer, failure) -> freeBytes.release(cost));
-    return result;
+    return work.get().whenComplete((result, failure) -> free.release(cost));
   }
 }

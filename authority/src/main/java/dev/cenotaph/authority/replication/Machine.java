@@ -15,8 +15,8 @@ public interface Machine {
   ByteString apply(long index, ByteString command);
 
   /**
-   * Fills a new folder with files that hold the present state and never change again. They may be
-   * hard links. The caller syncs them.
+   * Fills an empty folder with files that hold the present state and never change again. They may
+   * be hard links. The caller syncs them.
    */
   void snapshot(Path folder) throws IOException;
 

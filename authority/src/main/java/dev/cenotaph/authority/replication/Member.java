@@ -11,6 +11,7 @@ import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +33,9 @@ final class Member implements Group, AutoCloseable {
   private final Machine machine;
   private final Peers peers;
   private final StartupGate gate;
+  private final long bootId = new SecureRandom().nextLong();
   private final Applied applied = new Applied();
-  private final Budget appends = new Budget();
+  private final CommandBudget appends = new CommandBudget();
   private final Submissions submissions = new Submissions(this::leader, this::commitAt);
   private final ReadIndex readIndex = new ReadIndex(this::pollEveryMember);
 
@@ -60,7 +62,7 @@ final class Member implements Group, AutoCloseable {
   void start() throws IOException {
     RatisServer started = RatisServer.start(seat, machine, gate, applied);
     server = started;
-    Admission admission = new Admission(seat, gate, started, peers);
+    Admission admission = new Admission(seat, gate, started, peers, bootId);
     every(TICK_MS, () -> tick(started, admission));
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
   }
@@ -95,11 +97,11 @@ final class Member implements Group, AutoCloseable {
   }
 
   /** Answers the poll of a member that is starting. */
-  CompletableFuture<Standing> report(String starting, long bootId) {
-    gate.sawStart(starting, bootId);
+  CompletableFuture<Standing> report(String starting, long itsBootId) {
+    gate.sawStart(starting, itsBootId);
     return onAppender(
         running -> {
-          Standing.Builder standing = describe(running);
+          Standing.Builder standing = describe(running).setBootId(bootId);
           LogPosition last = running.last();
           return CompletableFuture.completedFuture(
               standing.setLastTerm(last.term()).setLastIndex(last.index()).build());

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -19,9 +21,13 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Presents a {@link Machine} to Ratis. If the machine or the log fails, the process halts. */
 final class RatisMachine extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisMachine.class);
+
   private final Machine machine;
   private final Seat seat;
   private final Snapshots snapshots;
@@ -138,6 +144,7 @@ final class RatisMachine extends BaseStateMachine {
   public void reinitialize() {
     orHalt("load the leader's snapshot", this::load);
     installing = false;
+    LOG.info("The {} group loaded the leader's snapshot at {}", seat.group(), lastSnapshot);
   }
 
   @Override
@@ -155,6 +162,11 @@ final class RatisMachine extends BaseStateMachine {
   public CompletableFuture<Void> flush(long logIndex) {
     orHalt("sync its log", logFolder::syncNewSegments);
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+    LOG.info("{} leads the {} group", leader, seat.group());
   }
 
   @Override

@@ -97,7 +97,7 @@ final class RatisSettings {
     // RatisMachine decides when a snapshot is due.
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
-    RaftServerConfigKeys.Write.setElementLimit(properties, Budget.COMMANDS);
+    RaftServerConfigKeys.Write.setElementLimit(properties, CommandBudget.COMMANDS);
     // It holds every answer, and no request here is ever sent twice under one id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.valueOf(1, SECONDS));
   }

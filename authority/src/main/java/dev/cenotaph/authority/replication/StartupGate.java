@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StartupGate {
   /** Another member's answer to a poll that was sent after this member started. */
-  public record Report(long term, LogPosition last, boolean caughtUp, boolean leads) {}
+  public record Report(long bootId, long term, LogPosition last, boolean caughtUp, boolean leads) {}
+
+  /** What this member knew when it sent a poll. A boot id is random, and new at each start. */
+  public record Poll(Set<Long> knownBoots, LogPosition ownLast) {}
 
   /** The highest term and the best log that a sufficient poll found. */
   public record Floor(long term, LogPosition entry) {}
@@ -35,6 +40,7 @@ public final class StartupGate {
   private final Set<String> others;
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Map<String, Long> spentTerms = new HashMap<>();
+  private final Set<Long> bootsHeard = new HashSet<>();
   private long generation;
   private long votingTerm;
   private @Nullable Floor floor;
@@ -44,12 +50,23 @@ public final class StartupGate {
     this.others = Set.copyOf(others);
   }
 
+  /** To be called before a poll is sent. */
+  public synchronized Poll beginPoll(LogPosition ownLast) {
+    return new Poll(Set.copyOf(bootsHeard), ownLast);
+  }
+
   /**
    * The floor, if the reports suffice: those of all the others, or of a caught-up majority of the
    * membership that includes the leader of the highest term. Only that leader knows which entries
    * this member has acknowledged that are not yet committed, and it may still count them.
+   *
+   * <p>A report counts only if its sender was heard from, in the same boot, before the poll was
+   * sent. Otherwise an entry could dodge the poll, as its holders lose and regain it in turn.
    */
-  public Optional<Floor> floorOf(Collection<Report> reports, LogPosition ownLast) {
+  public synchronized Optional<Floor> floorOf(Poll poll, Collection<Report> answers) {
+    answers.forEach(report -> bootsHeard.add(report.bootId()));
+    List<Report> reports =
+        answers.stream().filter(report -> poll.knownBoots().contains(report.bootId())).toList();
     long term = reports.stream().mapToLong(Report::term).max().orElse(0);
     boolean majority = reports.stream().filter(Report::caughtUp).count() > (others.size() + 1) / 2;
     boolean leader = reports.stream().anyMatch(report -> report.leads() && report.term() == term);
@@ -57,7 +74,8 @@ public final class StartupGate {
       return Optional.empty();
     }
     return Optional.of(
-        new Floor(term, reports.stream().map(Report::last).reduce(ownLast, Comparators::max)));
+        new Floor(
+            term, reports.stream().map(Report::last).reduce(poll.ownLast(), Comparators::max)));
   }
 
   /**

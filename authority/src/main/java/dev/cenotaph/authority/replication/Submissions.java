@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Submissions {
   private final Supplier<Optional<String>> leader;
   private final BiFunction<String, ByteString, CompletableFuture<ByteString>> commitAt;
-  private final Budget budget = new Budget();
+  private final CommandBudget budget = new CommandBudget();
   private final Set<Submission> open = ConcurrentHashMap.newKeySet();
 
   Submissions(

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -20,7 +21,8 @@ final class Access {
   private final Proposer proposer;
   private final Majority majority;
   private final Bootstrap bootstrap;
-  private final Budget reads = new Budget(READS_IN_FLIGHT, "reads");
+  private final Budget reads =
+      new Budget(READS_IN_FLIGHT, () -> UnavailableException.tooMany("reads"));
 
   Access(
       Loop readLoop, Replica replica, Proposer proposer, Majority majority, Bootstrap bootstrap) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
@@ -28,7 +29,8 @@ final class CompletionWaits {
   private final Loop loop;
   private final Replica replica;
   private final Access access;
-  private final Budget budget = new Budget(IDS_WAITING, "erasures");
+  private final Budget budget =
+      new Budget(IDS_WAITING, () -> UnavailableException.tooMany("erasures"));
   private final List<Wait> waits = new ArrayList<>();
   private boolean ticking;
 

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Answer;
@@ -38,7 +39,8 @@ final class Proposer {
 
   private final Loop loop;
   private final Group group;
-  private final Budget budget = new Budget(QUEUE_BYTES, "changes");
+  private final Budget budget =
+      new Budget(QUEUE_BYTES, () -> UnavailableException.tooMany("changes"));
   private final Queue<Proposal> queue = new ArrayDeque<>();
   private int inFlight;
 

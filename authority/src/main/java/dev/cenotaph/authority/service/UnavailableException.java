@@ -9,4 +9,8 @@ public final class UnavailableException extends RuntimeException {
   public UnavailableException(String message, Throwable cause) {
     super(message, cause);
   }
+
+  static UnavailableException tooMany(String what) {
+    return new UnavailableException("Too many " + what + " are waiting on this authority node");
+  }
 }

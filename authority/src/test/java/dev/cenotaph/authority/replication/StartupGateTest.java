@@ -4,37 +4,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.StartupGate.Inquiry;
+import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StartupGateTest {
   private static final LogPosition OLD = new LogPosition(2, 90);
   private static final LogPosition BEST = new LogPosition(3, 40);
-  private static final Report FOLLOWER = new Report(3, OLD, true, false);
-  private static final Report LEADER = new Report(3, BEST, true, true);
-  private static final Report STARTING = new Report(2, OLD, false, false);
+  private static final Report FOLLOWER = new Report(1, 3, OLD, true, false);
+  private static final Report LEADER = new Report(2, 3, BEST, true, true);
+  private static final Report STARTING = new Report(3, 2, OLD, false, false);
 
   private final StartupGate gate = new StartupGate(Set.of("b", "c", "d", "e"));
 
   @Test
   void allTheOthersSufficeWhateverTheirState() {
     List<Report> all = List.of(STARTING, STARTING, STARTING, STARTING);
-    assertThat(gate.floorOf(all, LogPosition.NONE)).contains(new Floor(2, OLD));
-    assertThat(gate.floorOf(all, BEST)).contains(new Floor(2, BEST));
+    assertThat(pollTwice(gate, all, LogPosition.NONE)).contains(new Floor(2, OLD));
+    assertThat(pollTwice(gate, all, BEST)).contains(new Floor(2, BEST));
   }
 
   @Test
   void fewerSufficeOnlyAsACaughtUpMajorityWithTheNewestLeader() {
-    assertThat(gate.floorOf(List.of(FOLLOWER, FOLLOWER, LEADER), OLD)).contains(new Floor(3, BEST));
+    assertThat(pollTwice(gate, List.of(FOLLOWER, FOLLOWER, LEADER), OLD))
+        .contains(new Floor(3, BEST));
 
-    Report inALaterTerm = new Report(4, OLD, true, false);
-    assertThat(gate.floorOf(List.of(FOLLOWER, LEADER), OLD)).isEmpty();
-    assertThat(gate.floorOf(List.of(FOLLOWER, STARTING, LEADER), OLD)).isEmpty();
-    assertThat(gate.floorOf(List.of(FOLLOWER, FOLLOWER, FOLLOWER), OLD)).isEmpty();
-    assertThat(gate.floorOf(List.of(FOLLOWER, inALaterTerm, LEADER), OLD)).isEmpty();
-    assertThat(new StartupGate(Set.of("b", "c")).floorOf(List.of(LEADER), OLD)).isEmpty();
+    Report inALaterTerm = new Report(4, 4, OLD, true, false);
+    assertThat(pollTwice(gate, List.of(FOLLOWER, LEADER), OLD)).isEmpty();
+    assertThat(pollTwice(gate, List.of(FOLLOWER, STARTING, LEADER), OLD)).isEmpty();
+    assertThat(pollTwice(gate, List.of(FOLLOWER, FOLLOWER, FOLLOWER), OLD)).isEmpty();
+    assertThat(pollTwice(gate, List.of(FOLLOWER, inALaterTerm, LEADER), OLD)).isEmpty();
+    assertThat(pollTwice(new StartupGate(Set.of("b", "c")), List.of(LEADER), OLD)).isEmpty();
   }
 
   @Test
@@ -89,5 +92,23 @@ class StartupGateTest {
     gate.adopt(new Floor(4, OLD));
     assertThat(gate.admitVote("b", 5, OLD)).isFalse();
     assertThat(gate.admitVote("b", 6, OLD)).isTrue();
+  }
+
+  @Test
+  void aReportCountsOnlyFromABootHeardBeforeThePollWasSent() {
+    Report restarted = new Report(9, 3, OLD, true, false);
+    List<Report> reports = List.of(FOLLOWER, restarted, LEADER);
+    assertThat(pollTwice(gate, List.of(FOLLOWER, LEADER), OLD)).isEmpty();
+
+    Poll poll = gate.beginPoll(OLD);
+    assertThat(gate.floorOf(poll, List.of(restarted))).isEmpty();
+    assertThat(gate.floorOf(poll, reports)).isEmpty();
+    assertThat(gate.floorOf(gate.beginPoll(OLD), reports)).contains(new Floor(3, BEST));
+  }
+
+  private static Optional<Floor> pollTwice(
+      StartupGate gate, List<Report> reports, LogPosition own) {
+    gate.floorOf(gate.beginPoll(own), reports);
+    return gate.floorOf(gate.beginPoll(own), reports);
   }
 }
