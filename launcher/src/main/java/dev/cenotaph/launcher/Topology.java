@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -34,7 +35,12 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
 
   /** The 14 standard stores. Those in {@code shards}, and their replicas, have that many nodes. */
   public static Topology standard(int authorityNodes, Map<String, Integer> shards) {
-    return new TopologyFile(authorityNodes, null, shards).resolve();
+    return new TopologyFile(authorityNodes, null, shards, null).resolve();
+  }
+
+  /** The same stores, each with this lease. */
+  public Topology withLease(Lease lease) {
+    return new Topology(authorityNodes, stores.stream().map(store -> store.with(lease)).toList());
   }
 
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */

@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.List;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 record TopologyFile(
     @Nullable Integer authorityNodes,
     @Nullable List<Store> stores,
-    @Nullable Map<String, Integer> shards) {
+    @Nullable Map<String, Integer> shards,
+    @Nullable Map<String, Lease> leases) {
   private static final int MAX_SHARDS = 1024;
 
   record Store(String name, @Nullable StoreKind kind, @Nullable String primary) {
@@ -55,6 +57,7 @@ record TopologyFile(
                   MAX_SHARDS,
                   count);
             });
+    chosenLeases().keySet().forEach(name -> named(name, "leases"));
     return new Topology(
         requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
         listed().stream().map(this::resolve).toList());
@@ -77,7 +80,7 @@ record TopologyFile(
         "replica %s must have the kind and the number of shards of %s",
         name,
         source.name());
-    return new StoreSpec(name, kind, count, store.primary());
+    return new StoreSpec(name, kind, count, store.primary(), chosenLeases().get(name));
   }
 
   private Store named(String name, String by) {
@@ -93,6 +96,10 @@ record TopologyFile(
 
   private List<Store> listed() {
     return requireNonNullElse(stores, STANDARD);
+  }
+
+  private Map<String, Lease> chosenLeases() {
+    return requireNonNullElse(leases, Map.of());
   }
 
   private Map<String, Integer> counts() {

@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Fence;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Barrier {
   private static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
-  private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
 
   /** A member with this many rounds unanswered is asked only at the pace of resending. */
   private static final int WINDOW = 64;
@@ -62,6 +63,7 @@ final class Barrier {
   private final AuthorityLink link;
   private final FenceLog fences;
   private final long intervalNanos;
+  private final HeldLease lease;
   private final Listener listener;
   private final List<Member> members;
   private @Nullable Incarnation incarnation;
@@ -74,7 +76,14 @@ final class Barrier {
   private long fetchingRound;
   private long fetchingAt;
 
-  Barrier(Loop loop, AuthorityLink link, FenceLog fences, Duration interval, Listener listener) {
+  Barrier(
+      Loop loop,
+      AuthorityLink link,
+      FenceLog fences,
+      Duration interval,
+      HeldLease lease,
+      Listener listener) {
+    this.lease = lease;
     this.loop = loop;
     this.link = link;
     this.fences = fences;
@@ -153,18 +162,19 @@ final class Barrier {
     wanted = false;
     sent++;
     sentAt = loop.nanos();
-    BarrierRequest request =
+    BarrierRequest.Builder draft =
         BarrierRequest.newBuilder()
             .setRound(sent)
             .setFrom(from)
             .setPosition(fences.position())
-            .setMaxFences(FEW_FENCES)
-            .build();
+            .setMaxFences(FEW_FENCES);
+    lease.sending(draft);
+    BarrierRequest request = draft.build();
     int source = nextSource();
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
       if (i == source) {
-        link.barrier(i, request.toBuilder().setMaxFences(MANY_FENCES).build());
+        link.barrier(i, draft.setMaxFences(MANY_FENCES).build());
       } else if (sent - member.answered <= WINDOW || sentAt - member.askedAt >= RESEND_NANOS) {
         link.barrier(i, request);
       } else {
@@ -225,6 +235,13 @@ final class Barrier {
     }
     long before = passed;
     passed = clearedByMajority();
+    if (passed > before) {
+      lease.passed(passed);
+    }
+    if (fences.position() > held && lease.lengthMs() > 0) {
+      // The acknowledgement waits to hear that this node has the fence.
+      request();
+    }
     if (passed > before || fences.position() > held) {
       listener.advanced();
     }

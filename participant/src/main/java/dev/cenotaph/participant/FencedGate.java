@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * The gate's waiting room. It holds each request, within a memory budget, until a barrier sent
- * after its arrival has passed, and then gives it to {@link Admission}.
+ * after its arrival has passed or a lease covers it, and then gives it to {@link Admission}.
  */
 final class FencedGate implements Gate {
   /** Roughly what the objects around a write or a read occupy. */
@@ -33,6 +33,8 @@ final class FencedGate implements Gate {
     boolean spoolFull();
 
     Barrier barrier();
+
+    HeldLease lease();
   }
 
   private abstract static class Request {
@@ -109,7 +111,7 @@ final class FencedGate implements Gate {
     loop.execute(
         () -> {
           replays.add(new Replay(node.barrier().nextRound(), fencePosition, pass));
-          node.barrier().request();
+          seekPassage();
         });
     return result;
   }
@@ -120,9 +122,25 @@ final class FencedGate implements Gate {
     collect();
   }
 
-  /** Lets through whatever the barrier and the node's condition now allow. */
+  /** Lets through whatever the barrier, the lease and the node's condition now allow. */
   void release() {
-    long passed = node.barrier().passed();
+    release(node.lease().covers());
+  }
+
+  private void seekPassage() {
+    if (node.condition() == Condition.SERVING && node.lease().covers()) {
+      roundStarting();
+      // Asked again, because the lease covers only what had arrived when it was checked.
+      if (node.lease().covers()) {
+        release(true);
+        return;
+      }
+    }
+    node.barrier().request();
+  }
+
+  private void release(boolean onLease) {
+    long passed = onLease ? Long.MAX_VALUE : node.barrier().passed();
     Condition condition = node.condition();
     while (condition == Condition.SERVING && !waiting.isEmpty() && waiting.peek().round <= passed) {
       waiting.remove().pass();
@@ -185,7 +203,7 @@ final class FencedGate implements Gate {
     request.arrivedAt = loop.nanos();
     arrivals.add(request);
     if (!roundRequested.get() && roundRequested.compareAndSet(false, true)) {
-      loop.execute(() -> node.barrier().request());
+      loop.execute(this::seekPassage);
     }
   }
 

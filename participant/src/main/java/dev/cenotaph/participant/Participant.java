@@ -41,6 +41,7 @@ public final class Participant {
   private final Spool spool;
   private final AuthorityCalls calls;
   private final AuditShipper audit;
+  private final HeldLease lease;
   private final Barrier barrier;
   private final DivergenceWatch divergence;
   private final FencedGate gate;
@@ -83,7 +84,8 @@ public final class Participant {
     Drain drain = new Drain(loop);
     Pace pace = new Pace(loop);
     Wiring wiring = new Wiring();
-    barrier = new Barrier(loop, link, fences, settings.barrierInterval(), wiring);
+    lease = new HeldLease(loop, identity.store().lease());
+    barrier = new Barrier(loop, link, fences, settings.barrierInterval(), lease, wiring);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier);
     Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, wiring);
@@ -147,6 +149,7 @@ public final class Participant {
             .setNode(identity.node())
             .setBootId(bootId)
             .setReplaces(replaces)
+            .setLeaseMs(lease.lengthMs())
             .build();
     calls.call(
         member -> env.link().start(member, request),
@@ -171,6 +174,7 @@ public final class Participant {
     saga = new Saga(identity, fences, tools, receipts, env.loops(), this::advance);
     saga.resume(own, record);
     divergence.judge(fences.position(), record.getHead());
+    lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     barrier.begin(self);
     advance();
   }
@@ -261,6 +265,11 @@ public final class Participant {
     @Override
     public Barrier barrier() {
       return barrier;
+    }
+
+    @Override
+    public HeldLease lease() {
+      return lease;
     }
   }
 }

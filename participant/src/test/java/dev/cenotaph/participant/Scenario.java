@@ -69,6 +69,7 @@ abstract class Scenario {
   final Set<String> sweeperFailsOn = new HashSet<>();
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
+  StoreSpec store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
   ScriptedAuthority authority;
   ManualLoop loop;
   Participant node;
@@ -91,8 +92,7 @@ abstract class Scenario {
             authority,
             new Random(authority.incarnation),
             new SimpleMeterRegistry());
-    Identity identity =
-        new Identity("test", new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null), 0);
+    Identity identity = new Identity("test", store, 0);
     node = Participant.start(identity, settings, env, new ListEngine(), this::count);
     node.open();
   }

@@ -24,8 +24,9 @@ public final class AuthorityNode {
   public AuthorityNode(ClusterMap cluster, Replica replica, List<Peer> peers, Loops loops) {
     Proposer proposer = new Proposer(loops.changes, replica.group());
     Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
-    majority = new Majority(loops.changes, replica, peers);
-    barriers = new Barriers(loops.changes, replica);
+    Leases leases = new Leases(loops.changes);
+    majority = new Majority(loops.changes, replica, peers, leases);
+    barriers = new Barriers(loops.changes, replica, leases, majority::refresh);
     Access access = new Access(loops.reads, replica, proposer, majority, bootstrap);
     participants = new Participants(access, cluster.id());
     operations = new Operations(access, new CompletionWaits(loops.reads, replica, access));

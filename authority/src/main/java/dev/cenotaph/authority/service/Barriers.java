@@ -21,10 +21,15 @@ public final class Barriers {
   private static final long MAX_FENCES = 8192;
 
   private final Replica replica;
+  private final Leases leases;
+  private final Runnable reported;
   private final List<Consumer<BarrierReply>> listeners = new CopyOnWriteArrayList<>();
   private long announced;
 
-  Barriers(Loop loop, Replica replica) {
+  /** {@code reported} is run on the loop when a report may free an acknowledgement. */
+  Barriers(Loop loop, Replica replica, Leases leases, Runnable reported) {
+    this.leases = leases;
+    this.reported = Replica.coalesced(loop, reported);
     this.replica = replica;
     replica.watch(loop, this::announce);
   }
@@ -33,6 +38,13 @@ public final class Barriers {
   public Optional<BarrierReply> answer(BarrierRequest request) {
     checkArgument(request.getRound() != 0, "A barrier's round starts at 1");
     checkArgument(request.getPosition() >= 0, "A barrier's position is out of range");
+    Leases.checkLength(request.getLease().getLengthMs());
+    if (!replica.group().caughtUp()) {
+      return Optional.empty();
+    }
+    if (leases.answering(request, replica) && leases.holdingBack()) {
+      reported.run();
+    }
     return replica.read(view -> reply(view, request));
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -12,10 +11,14 @@ import java.util.stream.LongStream;
  * Finds out how far a majority of the authority has applied. Each peer has at most one question
  * outstanding, which it holds until it can say yes, so any number of waiters cost one round trip.
  *
+ * <p>A node counts a fence as applied only once {@link Leases} vouches for it.
+ *
  * <p>An answer stays true for good: a node that restarts says nothing until it has caught up again.
  */
 final class Majority {
   private static final Duration RETRY = Duration.ofMillis(50);
+
+  private static final Duration LEASE_CHECK = Duration.ofMillis(50);
 
   private static final class Member {
     final Peer peer;
@@ -32,8 +35,11 @@ final class Majority {
   private final List<Member> others;
   private final Watermark here;
   private final Watermark majority;
+  private final Leases leases;
+  private boolean awaitingLeases;
 
-  Majority(Loop loop, Replica replica, List<Peer> peers) {
+  Majority(Loop loop, Replica replica, List<Peer> peers, Leases leases) {
+    this.leases = leases;
     this.loop = loop;
     this.replica = replica;
     others = peers.stream().map(Member::new).toList();
@@ -56,7 +62,16 @@ final class Majority {
 
   /** Takes in this node's own progress. Only for the loop. */
   void refresh() {
-    replica.read(View::revision).ifPresent(here::advance);
+    replica.read(view -> view).ifPresent(view -> leases.vouch(view).ifPresent(here::advance));
+    if (leases.holdingBack() && !awaitingLeases) {
+      awaitingLeases = true;
+      loop.schedule(
+          LEASE_CHECK,
+          () -> {
+            awaitingLeases = false;
+            refresh();
+          });
+    }
     long[] applied =
         LongStream.concat(
                 LongStream.of(here.value()), others.stream().mapToLong(other -> other.applied))

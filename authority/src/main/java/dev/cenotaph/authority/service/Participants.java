@@ -25,6 +25,7 @@ public final class Participants {
   }
 
   public CompletableFuture<StartReply> start(StartRequest request) {
+    Leases.checkLength(request.getLeaseMs());
     if (!request.getClusterId().equals(clusterId)) {
       return CompletableFuture.failedFuture(
           new ConflictException(

@@ -19,16 +19,20 @@ public record Replica(Group group, StateSource state) {
 
   /** Runs a task on a loop after the state changes, once for any number of changes. */
   void watch(Loop loop, Runnable task) {
+    state.watch(coalesced(loop, task));
+  }
+
+  /** A trigger that queues the task on the loop, unless it is there already. */
+  static Runnable coalesced(Loop loop, Runnable task) {
     AtomicBoolean queued = new AtomicBoolean();
-    state.watch(
-        () -> {
-          if (!queued.getAndSet(true)) {
-            loop.execute(
-                () -> {
-                  queued.set(false);
-                  task.run();
-                });
-          }
-        });
+    return () -> {
+      if (!queued.getAndSet(true)) {
+        loop.execute(
+            () -> {
+              queued.set(false);
+              task.run();
+            });
+      }
+    };
   }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -35,6 +36,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Applies the fence group's commands, one at a time, in the same way on every node. A command's
@@ -48,6 +50,7 @@ public final class FenceState {
   private final Records records;
   private final List<NodeState> nodes = new ArrayList<>();
   private Registry registry;
+  private ImmutableSortedMap<String, Integer> longestLeasesMs;
   private long revision;
   private volatile View view;
 
@@ -68,6 +71,7 @@ public final class FenceState {
     records = new Records(table);
     registry = new Registry(summary.getStoresList());
     summary.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
+    longestLeasesMs = ImmutableSortedMap.copyOf(summary.getLongestLeasesMsMap());
     revision = summary.getRevision();
     view = newView();
   }
@@ -82,6 +86,7 @@ public final class FenceState {
         .setFormat(FORMAT)
         .setRevision(revision)
         .setHead(log.head())
+        .putAllLongestLeasesMs(longestLeasesMs)
         .addAllStores(registry.stores())
         .addAllNodes(nodes.stream().map(NodeState::toMessage).toList())
         .build();
@@ -193,10 +198,16 @@ public final class FenceState {
       return reply.setStanding(Standing.UNREGISTERED);
     }
     NodeState node = nodes.get(member.number());
+    reply.setEarlierLeaseMs(longestLeasesMs.getOrDefault(request.getNode(), 0));
     boolean current = node.incarnation() > 0 && node.bootId() == request.getBootId();
     if (!current && request.getReplaces() == node.incarnation()) {
       node = node.started(request.getBootId());
       nodes.set(member.number(), node);
+      if (request.getLeaseMs() > reply.getEarlierLeaseMs()) {
+        Map<String, Integer> longer = new TreeMap<>(longestLeasesMs);
+        longer.put(request.getNode(), request.getLeaseMs());
+        longestLeasesMs = ImmutableSortedMap.copyOf(longer);
+      }
       revision++;
       current = true;
     }
@@ -278,7 +289,8 @@ public final class FenceState {
   }
 
   private View newView() {
-    return new View(revision, log, new Completion(registry, List.copyOf(nodes), records));
+    return new View(
+        revision, log, new Completion(registry, List.copyOf(nodes), records), longestLeasesMs);
   }
 
   private static Fence fence(String subject, long generation) {

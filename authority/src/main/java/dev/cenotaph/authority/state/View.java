@@ -19,6 +19,7 @@ import dev.cenotaph.protocol.v1.SubjectState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -31,8 +32,10 @@ public final class View {
   private final LogHead head;
   private final FenceLog log;
   private final Completion completion;
+  private final Map<String, Integer> longestLeasesMs;
 
-  View(long revision, FenceLog log, Completion completion) {
+  View(long revision, FenceLog log, Completion completion, Map<String, Integer> longestLeasesMs) {
+    this.longestLeasesMs = longestLeasesMs;
     this.revision = revision;
     this.head = log.head();
     this.log = log;
@@ -108,6 +111,11 @@ public final class View {
     return from.getNumber() < completion.nodes().get(member.number()).incarnation()
         ? Standing.SUPERSEDED
         : Standing.CURRENT;
+  }
+
+  /** The longest lease that each store node has ever claimed, for those that have. */
+  public Map<String, Integer> longestLeasesMs() {
+    return longestLeasesMs;
   }
 
   public List<StoreStatus> stores() {

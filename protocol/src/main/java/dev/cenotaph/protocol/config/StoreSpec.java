@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
  * One store. Its nodes are named {@code NAME-0}, {@code NAME-1} and so on, one for each shard.
  *
  * @param primary the store that this one replicates, if it is a replica
+ * @param lease null for the default, in which every request waits for a barrier
  */
-public record StoreSpec(String name, StoreKind kind, int shards, @Nullable String primary) {
+public record StoreSpec(
+    String name, StoreKind kind, int shards, @Nullable String primary, @Nullable Lease lease) {
+  public StoreSpec(String name, StoreKind kind, int shards, @Nullable String primary) {
+    this(name, kind, shards, primary, null);
+  }
+
   public StoreSpec {
     checkArgument(
         name != null && name.matches("[a-z][a-z0-9-]{0,47}") && !name.equals("authority"),
@@ -18,6 +24,10 @@ public record StoreSpec(String name, StoreKind kind, int shards, @Nullable Strin
         name);
     checkArgument(kind != null, "store %s needs a kind", name);
     checkArgument(shards >= 1, "store %s needs at least one shard", name);
+  }
+
+  public StoreSpec with(@Nullable Lease chosen) {
+    return new StoreSpec(name, kind, shards, primary, chosen);
   }
 
   public String nodeName(int shard) {

@@ -1,0 +1,83 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.LeaseClaim;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's side of a lease, if its store has chosen one. Gate loop only.
+ *
+ * <p>A passed round gives a lease that runs from when the round was <em>sent</em>. Each member that
+ * answered holds back later acknowledgements until the node reports their fences or the lease is
+ * over, so while it lasts the node's copy holds every acknowledged erasure.
+ */
+final class HeldLease {
+  /** A round that has not passed in this time means an outage. */
+  private static final long OUTAGE_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final int ROUNDS_REMEMBERED = 4096;
+
+  private final Loop loop;
+  private final @Nullable Lease terms;
+  private final long[] sentAt;
+  private long sent;
+  private long passed;
+  private long waitingSince;
+  private long endsAt;
+  private long earlierLeasesEndAt;
+
+  HeldLease(Loop loop, @Nullable Lease terms) {
+    this.loop = loop;
+    this.terms = terms;
+    sentAt = new long[terms == null ? 1 : ROUNDS_REMEMBERED];
+    endsAt = loop.nanos();
+  }
+
+  /** 0 if the store has no lease. */
+  int lengthMs() {
+    return terms == null ? 0 : (int) terms.length().toMillis();
+  }
+
+  /** The incarnation is acknowledged, so an earlier one can renew no more. */
+  void begin(Duration longestEarlier) {
+    // Doubled, because that process may run on another machine's clock.
+    earlierLeasesEndAt = loop.nanos() + 2 * longestEarlier.toNanos();
+  }
+
+  /** Adds this node's claim to a round that is about to be sent. */
+  void sending(BarrierRequest.Builder request) {
+    if (passed == sent) {
+      waitingSince = loop.nanos();
+    }
+    sent = request.getRound();
+    sentAt[slot(sent)] = loop.nanos();
+    request.setLease(
+        LeaseClaim.newBuilder()
+            .setLengthMs(lengthMs())
+            .setEarlierMayHold(loop.nanos() - earlierLeasesEndAt < 0));
+  }
+
+  void passed(long round) {
+    passed = round;
+    if (terms != null && sent - round < ROUNDS_REMEMBERED) {
+      endsAt = sentAt[slot(round)] + terms.length().toNanos();
+      waitingSince = sentAt[slot(round + 1)];
+    }
+  }
+
+  /** Whether requests that have already arrived may be judged now, with no barrier. */
+  boolean covers() {
+    if (terms == null || loop.nanos() - endsAt >= 0) {
+      return false;
+    }
+    return terms.use() == Lease.Use.ALWAYS
+        || (passed < sent && loop.nanos() - waitingSince >= OUTAGE_NANOS);
+  }
+
+  private int slot(long round) {
+    return (int) (round % sentAt.length);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.cenotaph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store with a lease and one without, in one cluster. */
+class LeaseTest {
+  private static final List<String> AUTHORITY =
+      List.of("authority-0", "authority-1", "authority-2");
+
+  @Test
+  void onlyTheHolderRidesOutABlackoutAndAFrozenHolderStillMeetsTheTombstone(@TempDir Path dir)
+      throws IOException {
+    Lease lease = new Lease(8, Lease.Use.OUTAGE);
+    List<StoreSpec> stores =
+        List.of(
+            new StoreSpec("payments", StoreKind.KEY_VALUE, 1, null, lease),
+            new StoreSpec("strict", StoreKind.KEY_VALUE, 1, null));
+    try (TestCluster cluster = TestCluster.up(dir, new Topology(3, stores))) {
+      cluster.put("payments-0", "payer", 1, "before").expect(200);
+
+      AUTHORITY.forEach(node -> cluster.node(node).pause());
+      cluster.put("payments-0", "payer", 1, "during").expect(200);
+      cluster.put("strict-0", "payer", 1, "during").expect(503);
+      AUTHORITY.forEach(node -> cluster.node(node).resume());
+
+      cluster.put("payments-0", "payer", 1, "after").expect(200);
+      cluster.node("payments-0").pause();
+      String id = cluster.erase("payer");
+      AUTHORITY.forEach(node -> cluster.node(node).pause());
+      cluster.node("payments-0").resume();
+      cluster.put("payments-0", "payer", 1, "late").expect(503);
+      AUTHORITY.forEach(node -> cluster.node(node).resume());
+
+      cluster.awaitComplete(id);
+      assertThat(cluster.count("payments-0", "payer")).isZero();
+    }
+  }
+}
