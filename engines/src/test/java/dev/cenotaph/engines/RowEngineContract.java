@@ -6,13 +6,16 @@ import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.readAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.contract.EngineContract;
 import dev.cenotaph.participant.contract.StoreFixture;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +74,26 @@ public abstract class RowEngineContract extends EngineContract {
       engine.apply(List.of(reopened));
 
       assertThat(readAll(10, at -> engine.scan(at, 10, SHOW_ALL))).containsExactly(reopened);
+    }
+  }
+
+  @Test
+  final void snapshotMayBeOnAnotherFileSystem(@TempDir Path folder) throws IOException {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(Files.isWritable(memory), "There is no second file system to write to");
+    Path elsewhere = Files.createTempDirectory(memory, "cenotaph-test");
+    try {
+      try (RowEngine engine = open(folder)) {
+        for (int i = 1; i <= 100; i++) {
+          engine.apply(List.of(put(i, "ann", 1, "k" + i, "value")));
+        }
+        engine.snapshot(elsewhere.resolve("copy"));
+      }
+      try (RowEngine copy = open(elsewhere.resolve("copy"))) {
+        assertThat(readAll(30, at -> copy.scan(at, 30, SHOW_ALL))).hasSize(100);
+      }
+    } finally {
+      MoreFiles.deleteRecursively(elsewhere);
     }
   }
 

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -202,7 +203,7 @@ final class Segment implements Closeable {
 
   void linkInto(Path other) throws IOException {
     for (String name : List.of(recordsName(firstOffset), indexName(firstOffset))) {
-      Files.createLink(other.resolve(name), folder.resolve(name));
+      Snapshots.share(folder.resolve(name), other);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.ReadFilter;
@@ -83,7 +84,7 @@ public final class BlobEngine implements RowEngine {
       for (String subject : tree.subjectsIn(bucket)) {
         Path to = Files.createDirectory(copy.folderOf(subject));
         for (BlobName name : folders.locked(subject, () -> tree.all(subject))) {
-          linkIfPresent(name.in(to), name.in(tree.folderOf(subject)));
+          shareIfPresent(name.in(tree.folderOf(subject)), to);
         }
         made.add(to);
       }
@@ -190,9 +191,9 @@ public final class BlobEngine implements RowEngine {
     return names.size();
   }
 
-  private static void linkIfPresent(Path link, Path file) throws IOException {
+  private static void shareIfPresent(Path file, Path folder) throws IOException {
     try {
-      Files.createLink(link, file);
+      Snapshots.share(file, folder);
     } catch (NoSuchFileException e) {
       // Whatever removed it came after the flush, so it will be replayed on the copy.
       if (Files.exists(file)) {

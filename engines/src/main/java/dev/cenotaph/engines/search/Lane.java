@@ -4,10 +4,10 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +142,7 @@ final class Lane implements Closeable {
     try {
       DurableFiles.createFolder(copy);
       for (String name : commit.getFileNames()) {
-        Files.createLink(copy.resolve(name), folder.resolve(name));
+        Snapshots.share(folder.resolve(name), copy);
       }
       DurableFiles.sync(copy);
     } finally {

@@ -1,0 +1,25 @@
+package dev.cenotaph.engines;
+
+import dev.cenotaph.core.DurableFiles;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** What engines have in common when they fill a {@link RowEngine#snapshot}. */
+public final class Snapshots {
+  private Snapshots() {}
+
+  /**
+   * Puts a synced file that never changes into another folder, which the caller then syncs. It is a
+   * hard link, or a copy where no link can be made, as between two file systems.
+   */
+  public static void share(Path file, Path folder) throws IOException {
+    Path shared = folder.resolve(file.getFileName());
+    try {
+      Files.createLink(shared, file);
+    } catch (FileSystemException cannotLink) {
+      DurableFiles.sync(Files.copy(file, shared));
+    }
+  }
+}
