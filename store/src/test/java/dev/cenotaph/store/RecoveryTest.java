@@ -171,9 +171,26 @@ class RecoveryTest {
 
   @Test
   void acceptingADamagedLogKeepsAllThatCameBeforeTheDamage() throws Exception {
-    node.serve(NO_TRIMMING);
-    node.put("ann", 0, 60);
+    meetDamageAtRow41();
+    node.store().acceptLoss().get();
+    node.awaitServing();
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 41));
+  }
+
+  @Test
+  void aGoodCopyOfADamagedLogBringsEverythingBack() throws Exception {
+    meetDamageAtRow41();
     node.close();
+    copy(dir.resolve("good"), node.layout().writes());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 100));
+  }
+
+  private void meetDamageAtRow41() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 100);
+    node.close();
+    copy(node.layout().writes(), dir.resolve("good"));
     delete(node.layout().data());
     for (Path file : Folders.walk(node.layout().writes())) {
       if (file.toString().endsWith(".log")) {
@@ -182,12 +199,8 @@ class RecoveryTest {
             file, bytes.replace("0004100041", "xxxxxxxxxx"), StandardCharsets.ISO_8859_1);
       }
     }
-
     node.start(NO_TRIMMING);
     assertThat(node.awaitLoss()).contains("is damaged at byte");
-    node.store().acceptLoss().get();
-    node.awaitServing();
-    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 41));
   }
 
   @ParameterizedTest

@@ -41,6 +41,14 @@ record History(int format, long logId, List<Epoch> epochs) {
     return epochs.get(epochs.size() - 1);
   }
 
+  /** The epoch that wrote the record at this offset, or the first if there is no such record. */
+  Epoch writerOf(long offset) {
+    return epochs.stream()
+        .filter(epoch -> epoch.after() < offset)
+        .reduce((earlier, later) -> later)
+        .orElse(epochs.get(0));
+  }
+
   /** Adds an epoch, and forgets those that ended before the log's start. */
   History then(Epoch next, long logStart) {
     List<Epoch> kept = new ArrayList<>(epochs);

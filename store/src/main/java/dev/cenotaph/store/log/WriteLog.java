@@ -97,6 +97,11 @@ public final class WriteLog implements Closeable {
     return history.newest().id();
   }
 
+  /** The id of the epoch that wrote the last record. Every complete copy of the log knows it. */
+  public long lastWrittenEpochId() {
+    return history.writerOf(durableOffset()).id();
+  }
+
   /** How many times the log has begun, for as long as no segment has been dropped. */
   public int starts() {
     return history.epochs().size() - 1;

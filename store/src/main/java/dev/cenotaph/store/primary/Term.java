@@ -2,6 +2,7 @@ package dev.cenotaph.store.primary;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
 import dev.cenotaph.store.data.Session;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,20 +37,23 @@ final class Term implements Closeable {
 
   Term(Parts parts) throws IOException {
     Recovery.Result recovered = Recovery.recover(parts);
-    session = new Session(parts);
     log = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     if (recovered instanceof Recovery.Lost lost) {
       stayOut(lost.why());
     }
+    // The log counts this start before the authority can. One with a damaged end is left as it is.
+    if (log != null && log.tailDamage() == null) {
+      log.begin(this::apply, parts.tuning().segmentBytes());
+    }
+    session = new Session(parts);
     if (log != null) {
-      // A damaged log is left as it is, and replayed as far as it goes.
-      if (log.tailDamage() == null) {
-        log.begin(session.applier(), parts.tuning().segmentBytes());
-        session.follow(log.epochId());
-      }
       roller.setDaemon(true);
       roller.start();
     }
+  }
+
+  private CompletableFuture<Void> apply(List<Change> changes, long through) {
+    return session.applier().apply(changes, through);
   }
 
   Session session() {
@@ -67,6 +72,8 @@ final class Term implements Closeable {
   private void rollForward() {
     try {
       if (log != null) {
+        // Should the log prove damaged, the data must still fit a good copy of it.
+        session.follow(log.lastWrittenEpochId());
         replay(log);
         log.checkTail();
         openUnlessReplaced(log);
@@ -105,6 +112,7 @@ final class Term implements Closeable {
         return;
       }
     }
+    session.follow(source.epochId());
     session.open();
   }
 
@@ -121,7 +129,8 @@ final class Term implements Closeable {
     loss =
         "Acknowledged writes may be lost: "
             + why
-            + ". Put the log back and restart, or accept the loss with POST /v1/accept-loss";
+            + ". Put the log back and restart, or accept the loss with POST /v1/accept-loss,"
+            + " after which the replicas drop whatever only they still hold";
     LOG.error("The node stays out. {}", loss);
   }
 
