@@ -13,15 +13,10 @@ import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -110,9 +105,9 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   /** The code behind the operator's own commands. */
-  private record Commands(ClusterFile cluster, HttpApi http, Path clusterDir) implements Operator {
+  private record Commands(HttpApi http, Path clusterDir) implements Operator {
     Commands(ClusterFile cluster, Path clusterDir) {
-      this(cluster, new HttpApi(cluster.map(), cluster.tokens().operator()), clusterDir);
+      this(new HttpApi(cluster, cluster.tokens().operator()), clusterDir);
     }
 
     @Override
@@ -137,20 +132,7 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public String leader() throws IOException {
-      for (NodeSpec node : cluster.map().authority()) {
-        URLConnection call =
-            URI.create(node.http() + "/v1/cluster").toURL().openConnection(Proxy.NO_PROXY);
-        call.setRequestProperty("Authorization", "Bearer " + cluster.tokens().operator());
-        call.setReadTimeout(1000);
-        try (InputStream body = call.getInputStream()) {
-          if (Json.MAPPER.readTree(body).hasNonNull("leader")) {
-            return node.name();
-          }
-        } catch (IOException down) {
-          // Another node may lead.
-        }
-      }
-      throw new IOException("No authority node leads");
+      return http.leader();
     }
 
     @Override

@@ -56,7 +56,7 @@ public abstract class ClusterCommand implements Callable<Integer> {
 
   protected final HttpApi httpApi() {
     ClusterFile cluster = clusterFile();
-    return new HttpApi(cluster.map(), token(cluster));
+    return new HttpApi(cluster, token(cluster));
   }
 
   protected final CenotaphClient client() {

@@ -23,7 +23,7 @@ final class Operator implements AutoCloseable {
 
   Operator(ClusterFile cluster) {
     client = new CenotaphClient(cluster, cluster.tokens().operator());
-    api = new HttpApi(cluster.map(), cluster.tokens().operator());
+    api = new HttpApi(cluster, cluster.tokens().operator());
   }
 
   HttpApi api() {

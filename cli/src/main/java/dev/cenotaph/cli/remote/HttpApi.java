@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
@@ -18,6 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of the HTTP API that the command line makes. Each fails with a {@link Failure}. */
 public final class HttpApi {
@@ -32,9 +36,14 @@ public final class HttpApi {
 
   private final ClusterMap cluster;
   private final String token;
+  private final @Nullable SSLSocketFactory tls;
 
-  public HttpApi(ClusterMap cluster, String token) {
-    this.cluster = cluster;
+  /** The authority node that answered last is asked first, so a dead one costs one wait. */
+  private volatile int preferred;
+
+  public HttpApi(ClusterFile file, String token) {
+    cluster = file.map();
+    tls = file.caPem() == null ? null : Trust.only(file.caPem());
     this.token = token;
   }
 
@@ -89,6 +98,22 @@ public final class HttpApi {
     json(send(cluster.node(node), "GET", "/readyz", STATUS_TIMEOUT));
   }
 
+  /** The authority node that leads the fence log. Each knows only whether it does itself. */
+  public String leader() throws IOException {
+    for (NodeSpec node : cluster.authority()) {
+      try {
+        if (json(send(node, "GET", "/v1/cluster", STATUS_TIMEOUT)).hasNonNull("leader")) {
+          return node.name();
+        }
+      } catch (Failure e) {
+        if (e.kind() != Failure.Kind.UNAVAILABLE) {
+          throw e;
+        }
+      }
+    }
+    throw Failure.unavailable("no authority node leads");
+  }
+
   public JsonNode storeStatus(String node) throws IOException {
     return json(send(storeNode(node), "GET", "/v1/status", STATUS_TIMEOUT));
   }
@@ -112,9 +137,13 @@ public final class HttpApi {
 
   private InputStream askAuthority(String path) {
     List<String> refusals = new ArrayList<>();
-    for (NodeSpec node : cluster.authority()) {
+    List<NodeSpec> nodes = cluster.authority();
+    for (int tried = 0, first = preferred; tried < nodes.size(); tried++) {
+      int node = (first + tried) % nodes.size();
       try {
-        return send(node, "GET", path, AUTHORITY_TIMEOUT);
+        InputStream answer = send(nodes.get(node), "GET", path, AUTHORITY_TIMEOUT);
+        preferred = node;
+        return answer;
       } catch (Failure e) {
         if (e.kind() != Failure.Kind.UNAVAILABLE) {
           throw e;
@@ -130,6 +159,9 @@ public final class HttpApi {
     try {
       HttpURLConnection call =
           (HttpURLConnection) URI.create(node.http() + path).toURL().openConnection(Proxy.NO_PROXY);
+      if (tls != null && call instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(tls);
+      }
       call.setRequestMethod(method);
       call.setRequestProperty("Authorization", "Bearer " + token);
       call.setConnectTimeout(Math.toIntExact(CONNECT_TIMEOUT.toMillis()));

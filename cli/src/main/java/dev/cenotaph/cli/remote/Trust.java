@@ -1,0 +1,36 @@
+package dev.cenotaph.cli.remote;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Makes HTTPS calls trust the cluster's own certificate authority, and no other. */
+final class Trust {
+  private Trust() {}
+
+  static SSLSocketFactory only(String caPem) {
+    try {
+      KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+      anchors.load(null, null);
+      anchors.setCertificateEntry(
+          "cluster",
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(caPem.getBytes(US_ASCII))));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(anchors);
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, trust.getTrustManagers(), null);
+      return tls.getSocketFactory();
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException(
+          "Cannot read ca_pem in cluster.json: " + e.getMessage(), e);
+    }
+  }
+}
