@@ -69,9 +69,13 @@ Write p50 was 5.6 ms and p99 149 ms. With the machine that oversubscribed the p9
 anything; it needs a quiet run, with an eye on engine flushes that share the log's disk. At a load
 average of 115, an offered 300,000/s gave about 217,000/s, and the rest were answered as overloaded.
 
-## A wrong guess
+## Wrong guesses
 
 A clean stop closed the engine loop and then took its checkpoint, on the assumption that the loop
 would finish its work. A batch that scheduled its successor lost it, so the checkpoint could fall
 short of the last acknowledged write. Replay covered for it; a test that counts replayed records
 showed it under load. The stop now waits for the engine.
+
+The data folder at first took a start's new epoch straight away. If replay then met damage, a good
+copy of the log did not know that epoch and was rejected as another history. The folder now names the
+epoch of the log's last record until it has rolled forward.
