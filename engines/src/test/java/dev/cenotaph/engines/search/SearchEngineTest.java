@@ -42,6 +42,8 @@ class SearchEngineTest extends RowEngineContract {
         "overdue | zürich = a c",
         "invoice -overdue = b",
         "stat* = c",
+        "\"paid in march\" = b",
+        "\"march paid\" = ''",
         "(paid | overdue) march = a b",
         "subject:ann = ''",
         "ann = ''",
