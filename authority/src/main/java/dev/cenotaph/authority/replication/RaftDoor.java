@@ -6,6 +6,7 @@ import javax.net.ssl.SSLSession;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -41,6 +42,9 @@ final class RaftDoor implements ServerInterceptor {
    * between on a log without them, and still acknowledge them.
    */
   private final Object logChanges = new Object();
+
+  /** The transfer in progress. Any earlier one has lost its files, and must not finish. */
+  private String snapshotId = "";
 
   RaftDoor(Set<String> others, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
     this.others = others;
@@ -88,9 +92,12 @@ final class RaftDoor implements ServerInterceptor {
           ? gate.mayFavour(last)
           : gate.admitVote(candidate, vote.getCandidateTerm(), last);
     }
-    if (request instanceof InstallSnapshotRequestProto install
-        && install.getSnapshotChunk().getRequestIndex() == 0) {
-      return machine.prepareToReceive();
+    if (request instanceof InstallSnapshotRequestProto install) {
+      SnapshotChunkProto chunk = install.getSnapshotChunk();
+      if (chunk.getRequestIndex() == 0 && machine.prepareToReceive()) {
+        snapshotId = chunk.getRequestId();
+      }
+      return chunk.getRequestId().equals(snapshotId);
     }
     return true;
   }

@@ -88,6 +88,10 @@ final class Snapshots implements StateMachineStorage {
       Files.deleteIfExists(file.resolveSibling(file.getFileName() + DIGEST_SUFFIX));
     }
     syncTree(incoming);
+    // Ratis purges its log before the snapshot is loaded, and must not vote as if it had neither.
+    Path transfer = list(incoming).get(0);
+    LogPosition received = position(list(transfer).get(0));
+    latest = new FileListSnapshotInfo(List.of(), received.term(), received.index());
   }
 
   /** The swap is two renames. A crash between them leaves only the old folder, set aside. */
