@@ -3,6 +3,7 @@ package dev.cenotaph.cli;
 import dev.cenotaph.cli.cluster.AcceptLossCommand;
 import dev.cenotaph.cli.cluster.BackupCommand;
 import dev.cenotaph.cli.cluster.DownCommand;
+import dev.cenotaph.cli.cluster.InitCommand;
 import dev.cenotaph.cli.cluster.RestoreCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       DemoCommand.class,
+      InitCommand.class,
       UpCommand.class,
       DownCommand.class,
       StartCommand.class,

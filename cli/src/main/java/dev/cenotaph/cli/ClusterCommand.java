@@ -1,5 +1,7 @@
 package dev.cenotaph.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.client.CenotaphClient;
@@ -65,7 +67,12 @@ public abstract class ClusterCommand implements Callable<Integer> {
   }
 
   private static String token(ClusterFile cluster) {
-    return System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator());
+    String token = System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator());
+    checkArgument(
+        !token.isEmpty(),
+        "A host's bundle holds no token; set %s, or use the operators' cluster.json",
+        TOKEN_VARIABLE);
+    return token;
   }
 
   /** Prints one result, as JSON or as text. */

@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -14,8 +15,13 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 
-/** The folder of a cluster on this machine: {@code cluster.json}, and a folder for each node. */
-public record Layout(Path dir, ClusterFile cluster) {
+/**
+ * The folder of a cluster on this machine, or of this host's part of one: {@code cluster.json}, and
+ * a folder for each node.
+ *
+ * @param nodes the names of the nodes that run here, the authority's first
+ */
+public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
   /** From DIR/nodes down to a file in a node's data folder. */
   private static final int DATA_DEPTH = 3;
 
@@ -56,7 +62,16 @@ public record Layout(Path dir, ClusterFile cluster) {
   /** Opens the folder of a cluster that was laid out earlier. */
   public static Layout open(Path dir) throws IOException {
     ClusterFile cluster = readClusterFile(dir);
-    Layout layout = new Layout(dir.toRealPath(), cluster);
+    if (isBundle(dir)) {
+      return openBundle(dir, cluster);
+    }
+    checkArgument(
+        cluster.caPem() == null,
+        "The nodes of the cluster in %s run on its hosts; run this there, on the host's bundle",
+        dir);
+    Layout layout =
+        new Layout(
+            dir.toRealPath(), cluster, cluster.nodes().stream().map(NodeSpec::name).toList());
     // The paths inside are absolute, so the nodes of a copy would run on the original's data.
     NodeSpec first = layout.cluster().nodes().get(0);
     checkArgument(
@@ -65,6 +80,23 @@ public record Layout(Path dir, ClusterFile cluster) {
         dir,
         first.pidFile());
     return layout;
+  }
+
+  /** Whether the folder is one host's part of a cluster, from {@link Deployment}. */
+  public static boolean isBundle(Path dir) {
+    return Files.exists(HostFile.in(dir));
+  }
+
+  private static Layout openBundle(Path dir, ClusterFile cluster) throws IOException {
+    HostFile host = Json.read(HostFile.in(dir), HostFile.class);
+    Path home = Path.of(host.dir());
+    checkArgument(
+        Files.exists(home) && Files.isSameFile(home, dir),
+        "The bundle in %s belongs in %s on %s; copy it there",
+        dir,
+        home,
+        host.address());
+    return new Layout(home, cluster, host.nodes());
   }
 
   private static boolean holdsData(Path dir) throws IOException {
@@ -77,17 +109,18 @@ public record Layout(Path dir, ClusterFile cluster) {
     }
   }
 
-  /** The names of all nodes, the authority's first. */
-  public List<String> nodes() {
-    return cluster.nodes().stream().map(NodeSpec::name).toList();
-  }
-
   public NodeSpec spec(String node) {
     return cluster.map().node(node);
   }
 
+  void checkHere(String node) {
+    NodeSpec spec = spec(node);
+    checkArgument(nodes.contains(node), "%s runs on another host, at %s", node, spec.http());
+  }
+
   public NodeFolder folder(String node) {
-    return NodeFolder.of(dir, spec(node).name());
+    checkHere(node);
+    return NodeFolder.of(dir, node);
   }
 
   public NodeConfig config(String node) {

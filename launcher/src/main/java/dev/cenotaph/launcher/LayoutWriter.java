@@ -1,42 +1,34 @@
 package dev.cenotaph.launcher;
 
-import com.google.common.io.BaseEncoding;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
-import dev.cenotaph.protocol.config.Role;
-import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the files of a new cluster. cluster.json comes last, so that it marks a whole layout. */
 final class LayoutWriter {
-  private static final int TOKEN_BYTES = 24;
-
   private final Path dir;
   private final Plan plan;
-  private final SecureRandom random = new SecureRandom();
-  private int nextPort;
 
   LayoutWriter(Path dir, Plan plan) {
     this.dir = dir;
     this.plan = plan;
-    nextPort = plan.basePort();
   }
 
   void write() throws IOException {
     List<NodeSpec> nodes = placeNodes();
-    ClusterFile.Tokens tokens = new ClusterFile.Tokens(token(), token(), token());
+    ClusterFile.Tokens tokens = Secrets.tokens();
     ClusterFile cluster =
         new ClusterFile(
             ClusterFile.FORMAT,
@@ -45,65 +37,38 @@ final class LayoutWriter {
             nodes,
             tokens,
             null);
-    List<String> nodeTokens = nodes.stream().map(node -> token()).toList();
-    List<Grant> grants = new ArrayList<>();
-    grants.add(Grant.of("operator", Role.OPERATOR, tokens.operator()));
-    grants.add(Grant.of("auditor", Role.AUDITOR, tokens.auditor()));
-    grants.add(Grant.of("writer", Role.WRITER, tokens.writer()));
-    for (int i = 0; i < nodes.size(); i++) {
-      grants.add(Grant.of(nodes.get(i).name(), Role.NODE, nodeTokens.get(i)));
-    }
+    Map<String, String> nodeTokens =
+        Maps.toMap(Lists.transform(nodes, NodeSpec::name), node -> Secrets.token());
+    List<Grant> grants = Secrets.grants(tokens, nodeTokens);
 
-    DurableFiles.createFolder(NodeFolder.parent(dir));
-    Files.setPosixFilePermissions(
-        NodeFolder.parent(dir), PosixFilePermissions.fromString("rwx------"));
-    for (int i = 0; i < nodes.size(); i++) {
-      NodeSpec node = nodes.get(i);
+    Secrets.createFolder(NodeFolder.parent(dir));
+    for (NodeSpec node : nodes) {
       NodeFolder folder = NodeFolder.of(dir, node.name());
       Files.createDirectories(folder.data());
-      writeSecret(
+      Secrets.write(
           folder.config(),
           new NodeConfig(
               NodeConfig.FORMAT,
               node.name(),
               cluster.map(),
               Ports.LOOPBACK,
-              nodeTokens.get(i),
+              Objects.requireNonNull(nodeTokens.get(node.name())),
               grants,
               null,
               node.store() == null ? null : createStoreFolders(folder)));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
-    writeSecret(Layout.clusterFile(dir), cluster);
+    Secrets.write(Layout.clusterFile(dir), cluster);
   }
 
   private List<NodeSpec> placeNodes() {
     List<NodeSpec> nodes = new ArrayList<>();
-    for (int i = 0; i < plan.topology().authorityNodes(); i++) {
-      nodes.add(place("authority-" + i, null, i));
-    }
-    for (StoreSpec store : plan.topology().stores()) {
-      for (int shard = 0; shard < store.shards(); shard++) {
-        nodes.add(place(store.nodeName(shard), store.name(), shard));
-      }
+    int port = plan.basePort();
+    for (Place node : plan.topology().places()) {
+      nodes.add(node.at("http", Ports.LOOPBACK, plan.host().apply(node.name()), port, dir));
+      port += node.ports();
     }
     return nodes;
-  }
-
-  private NodeSpec place(String name, @Nullable String store, int shard) {
-    int port = nextPort;
-    nextPort += store == null ? Ports.PER_AUTHORITY_NODE : Ports.PER_STORE_NODE;
-    String host = plan.host().apply(name) + ":";
-    NodeFolder folder = NodeFolder.of(dir, name);
-    return new NodeSpec(
-        name,
-        store,
-        shard,
-        "http://" + Ports.LOOPBACK + ":" + port,
-        host + (port + 1),
-        store == null ? List.of(host + (port + 2), host + (port + 3)) : List.of(),
-        folder.data().toString(),
-        folder.pidFile().toString());
   }
 
   private static NodeConfig.Folders createStoreFolders(NodeFolder folder) throws IOException {
@@ -111,23 +76,5 @@ final class LayoutWriter {
         Files.createDirectories(folder.log()).toString(),
         Files.createDirectories(folder.backups()).toString(),
         Files.createDirectories(folder.auditSpool()).toString());
-  }
-
-  private String token() {
-    byte[] bytes = new byte[TOKEN_BYTES];
-    random.nextBytes(bytes);
-    return BaseEncoding.base16().lowerCase().encode(bytes);
-  }
-
-  private static void writeSecret(Path file, Object contents) throws IOException {
-    Path draft =
-        Files.createTempFile(
-            file.resolveSibling(""),
-            "draft",
-            null,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(draft, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(contents));
-    DurableFiles.sync(draft);
-    DurableFiles.rename(draft, file);
   }
 }

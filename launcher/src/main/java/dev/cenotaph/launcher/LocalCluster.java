@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Starts and stops the processes of a cluster on this machine. Each is a detached JVM on this JVM's
@@ -53,7 +54,8 @@ public final class LocalCluster {
   }
 
   public LocalNode node(String name) {
-    return Objects.requireNonNull(nodes.get(layout.spec(name).name()));
+    layout.checkHere(name);
+    return Objects.requireNonNull(nodes.get(name));
   }
 
   public List<LocalNode> nodes() {
@@ -74,21 +76,33 @@ public final class LocalCluster {
     }
   }
 
+  /**
+   * Starts every node that is not running, and returns when all listen. They may still be waiting
+   * for other hosts, so one that fails leaves the rest running.
+   */
+  public void startAll() throws IOException {
+    for (LocalNode node : nodes()) {
+      node.start();
+    }
+    await(nodes(), LocalNode::isListening);
+  }
+
   public void awaitAllReady() throws IOException {
-    awaitReady(nodes());
+    await(nodes(), LocalNode::isReady);
   }
 
   /** Waits until the node serves. If it dies or never does, throws with its last words. */
   public void awaitReady(String node) throws IOException {
-    awaitReady(List.of(node(node)));
+    await(List.of(node(node)), LocalNode::isReady);
   }
 
-  private static void awaitReady(Collection<LocalNode> nodes) throws IOException {
+  private static void await(Collection<LocalNode> nodes, Predicate<LocalNode> ready)
+      throws IOException {
     Stopwatch waited = Stopwatch.createStarted();
     List<LocalNode> waiting = new ArrayList<>(nodes);
     while (!waiting.isEmpty()) {
       // Only one node is probed at a time, which leaves a small machine's cores to the nodes.
-      if (waiting.get(0).isReady()) {
+      if (ready.test(waiting.get(0))) {
         waiting.remove(0);
         continue;
       }

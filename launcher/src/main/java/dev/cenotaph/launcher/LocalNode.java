@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.config.Trust;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,8 +26,11 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 
 /** One node's process on this machine. It is found by its pid file, whoever started it. */
 public final class LocalNode {
@@ -37,6 +42,7 @@ public final class LocalNode {
   private final String name;
   private final NodeFolder folder;
   private final Supplier<List<String>> command;
+  private final Supplier<SSLSocketFactory> tls;
   private volatile long outputStart;
 
   LocalNode(Layout layout, String name, Supplier<List<String>> command) {
@@ -44,6 +50,9 @@ public final class LocalNode {
     this.name = name;
     this.command = command;
     folder = layout.folder(name);
+    tls =
+        Suppliers.memoize(
+            () -> Trust.only(Objects.requireNonNull(layout.cluster().caPem())).getSocketFactory());
   }
 
   public String name() {
@@ -109,17 +118,31 @@ public final class LocalNode {
 
   /** Whether {@code /readyz} answers 200, from this cluster and not a stranger on the port. */
   public boolean isReady() {
-    try {
-      URI readyz = URI.create(layout.spec(name).http() + "/readyz");
-      HttpURLConnection probe = (HttpURLConnection) readyz.toURL().openConnection(Proxy.NO_PROXY);
-      probe.setConnectTimeout(PROBE_TIMEOUT_MS);
-      probe.setReadTimeout(PROBE_TIMEOUT_MS);
-      try (InputStream body = probe.getInputStream()) {
-        return new String(body.readAllBytes(), UTF_8).contains(layout.cluster().clusterId());
-      }
+    try (InputStream body = probe().getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8).contains(layout.cluster().clusterId());
     } catch (IOException notYet) {
       return false;
     }
+  }
+
+  /** Whether it has started up far enough to answer, if only that it waits for other nodes. */
+  boolean isListening() {
+    try {
+      return probe().getResponseCode() > 0;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private HttpURLConnection probe() throws IOException {
+    URI readyz = URI.create(layout.spec(name).http() + "/readyz");
+    HttpURLConnection probe = (HttpURLConnection) readyz.toURL().openConnection(Proxy.NO_PROXY);
+    if (probe instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(tls.get());
+    }
+    probe.setConnectTimeout(PROBE_TIMEOUT_MS);
+    probe.setReadTimeout(PROBE_TIMEOUT_MS);
+    return probe;
   }
 
   /** Sends SIGKILL, and returns once the process has let go of its files and ports. */

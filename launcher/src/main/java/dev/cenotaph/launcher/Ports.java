@@ -29,8 +29,7 @@ public final class Ports {
   private Ports() {}
 
   public static int needed(Topology topology) {
-    return PER_AUTHORITY_NODE * topology.authorityNodes()
-        + topology.stores().stream().mapToInt(store -> PER_STORE_NODE * store.shards()).sum();
+    return topology.places().stream().mapToInt(Place::ports).sum();
   }
 
   /** A base port from which all that the topology needs are free just now. */

@@ -2,10 +2,10 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
 
   /** The 14 standard stores. Those in {@code shards}, and their replicas, have that many nodes. */
   public static Topology standard(int authorityNodes, Map<String, Integer> shards) {
-    return new TopologyFile(authorityNodes, null, shards, null).resolve();
+    return new TopologyFile(authorityNodes, null, shards, null, null).resolve();
   }
 
   /** The same stores, each with this lease. */
@@ -45,11 +45,20 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
 
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
   public static Topology read(Path file) {
-    TopologyFile written = Json.read(file, TopologyFile.class);
-    try {
-      return written.resolve();
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    return TopologyFile.read(file, TopologyFile::onOneMachine);
+  }
+
+  /** Every node, the authority's first, and a store's in shard order. */
+  List<Place> places() {
+    List<Place> places = new ArrayList<>();
+    for (int i = 0; i < authorityNodes; i++) {
+      places.add(new Place("authority-" + i, null, i));
     }
+    for (StoreSpec store : stores) {
+      for (int shard = 0; shard < store.shards(); shard++) {
+        places.add(new Place(store.nodeName(shard), store.name(), shard));
+      }
+    }
+    return places;
   }
 }

@@ -3,12 +3,15 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +21,8 @@ record TopologyFile(
     @Nullable Integer authorityNodes,
     @Nullable List<Store> stores,
     @Nullable Map<String, Integer> shards,
-    @Nullable Map<String, Lease> leases) {
+    @Nullable Map<String, Lease> leases,
+    @Nullable List<Host> hosts) {
   private static final int MAX_SHARDS = 1024;
 
   record Store(String name, @Nullable StoreKind kind, @Nullable String primary) {
@@ -43,6 +47,27 @@ record TopologyFile(
           new Store("ledger-replica-b", null, "ledger"),
           new Store("documents-replica", null, "documents"),
           new Store("warehouse-replica", null, "warehouse"));
+
+  static <T> T read(Path file, Function<TopologyFile, T> meaning) {
+    TopologyFile written = Json.read(file, TopologyFile.class);
+    try {
+      return meaning.apply(written);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  Topology onOneMachine() {
+    checkArgument(hosts == null, "a topology with hosts is for \"cenotaph init\"");
+    return resolve();
+  }
+
+  Placement placement() {
+    if (hosts == null) {
+      throw new IllegalArgumentException("it names no hosts; \"cenotaph up\" runs it on loopback");
+    }
+    return new Placement(resolve(), hosts);
+  }
 
   Topology resolve() {
     checkArgument(listed().stream().allMatch(Objects::nonNull), "stores holds a null");

@@ -88,9 +88,6 @@ final class RatisServer implements AutoCloseable {
   /** Ratis would end the process with a stack trace. */
   private static void checkPort(Seat seat) throws IOException {
     InetAddress bind = InetAddress.getByName(seat.config().bind());
-    if (seat.config().tls() == null && !bind.isLoopbackAddress()) {
-      throw new IOException("Without TLS, Raft listens only on loopback, not on " + bind);
-    }
     int port = RatisSettings.port(seat);
     try (ServerSocket probe = new ServerSocket()) {
       probe.bind(new InetSocketAddress(bind, port));

@@ -57,9 +57,11 @@ class AccessTest {
   void aBadSetUpIsAClearError() throws Exception {
     try (Cluster cluster = new Cluster(root, 3)) {
       NodeConfig good = cluster.config(0);
-      NodeConfig exposed =
-          new NodeConfig(1, good.name(), good.cluster(), "0.0.0.0", "", List.of(), null, null);
-      assertThatThrownBy(() -> start(exposed)).hasMessageContaining("only on loopback");
+      assertThatThrownBy(
+              () ->
+                  new NodeConfig(
+                      1, good.name(), good.cluster(), "0.0.0.0", "", List.of(), null, null))
+          .hasMessageContaining("only on loopback");
 
       cluster.start(0);
       assertThatThrownBy(() -> start(good)).hasMessageContaining("is the port in use?");

@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.cluster;
 
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.Restore;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Command;
 public final class RestoreCommand extends NodeCommand {
   @Override
   protected void run() throws IOException {
-    httpApi().storeNode(node);
+    new HttpApi(clusterFile(), "").storeNode(node);
     LocalCluster cluster = localCluster();
     if (cluster.node(node).isRunning()) {
       throw new Failure(

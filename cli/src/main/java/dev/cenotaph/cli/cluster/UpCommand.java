@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
@@ -19,7 +20,8 @@ import picocli.CommandLine.Option;
     name = "up",
     description = {
       "Start a cluster on this machine, and wait until every node serves.",
-      "A folder that holds a cluster keeps its data, ports and topology."
+      "A folder that holds a cluster keeps its data, ports and topology.",
+      "On a host's bundle from \"cenotaph init\", start that host's nodes and wait until they listen."
     },
     footer = {
       "  cenotaph up --dir run",
@@ -27,6 +29,8 @@ import picocli.CommandLine.Option;
     })
 public final class UpCommand extends ClusterCommand {
   private record Result(String clusterFile, int nodes, String authority) {}
+
+  private record Started(String node, boolean serving) {}
 
   @Option(
       names = "--base-port",
@@ -40,8 +44,15 @@ public final class UpCommand extends ClusterCommand {
       description = "Default: 3 authority nodes and the 14 standard stores.")
   @Nullable Path topologyFile;
 
+  @Option(names = "--wait", description = "On a host's bundle, wait until its nodes serve.")
+  boolean waitUntilReady;
+
   @Override
   protected void run() throws IOException {
+    if (Layout.isBundle(dir)) {
+      startHost();
+      return;
+    }
     Topology topology = topologyFile == null ? Topology.standard() : Topology.read(topologyFile);
     Layout layout =
         Layout.exists(dir)
@@ -58,6 +69,23 @@ public final class UpCommand extends ClusterCommand {
         result,
         "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s"
             .formatted(result.nodes(), result.authority(), result.clusterFile()));
+  }
+
+  private void startHost() throws IOException {
+    checkArgument(
+        basePort == null && topologyFile == null,
+        "A host's ports and topology come from \"cenotaph init\"; leave those options out");
+    LocalCluster host = localCluster();
+    host.startAll();
+    if (waitUntilReady) {
+      host.awaitAllReady();
+    }
+    for (LocalNode node : host.nodes()) {
+      boolean serving = node.isReady();
+      print(
+          new Started(node.name(), serving),
+          node.name() + (serving ? " is serving." : " is running, and not serving yet."));
+    }
   }
 
   private Layout reuse(Topology topology) throws IOException {

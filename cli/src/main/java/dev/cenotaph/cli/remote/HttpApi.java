@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Trust;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -43,7 +44,7 @@ public final class HttpApi {
 
   public HttpApi(ClusterFile file, String token) {
     cluster = file.map();
-    tls = file.caPem() == null ? null : Trust.only(file.caPem());
+    tls = file.caPem() == null ? null : Trust.only(file.caPem()).getSocketFactory();
     this.token = token;
   }
 

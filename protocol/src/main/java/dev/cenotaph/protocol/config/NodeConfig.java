@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.InetAddresses;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,16 @@ public record NodeConfig(
 
   public NodeConfig {
     checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    checkArgument(
+        tls != null || isLoopback(bind),
+        "without TLS a node listens only on loopback, not %s",
+        bind);
+  }
+
+  /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */
+  public static boolean isLoopback(String address) {
+    return InetAddresses.isInetAddress(address)
+        && InetAddresses.forString(address).isLoopbackAddress();
   }
 
   public static NodeConfig read(Path file) {

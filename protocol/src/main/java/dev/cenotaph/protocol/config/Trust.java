@@ -1,4 +1,4 @@
-package dev.cenotaph.cli.remote;
+package dev.cenotaph.protocol.config;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -8,14 +8,13 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Makes HTTPS calls trust the cluster's own certificate authority, and no other. */
-final class Trust {
+public final class Trust {
   private Trust() {}
 
-  static SSLSocketFactory only(String caPem) {
+  public static SSLContext only(String caPem) {
     try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
@@ -27,7 +26,7 @@ final class Trust {
       trust.init(anchors);
       SSLContext tls = SSLContext.getInstance("TLS");
       tls.init(null, trust.getTrustManagers(), null);
-      return tls.getSocketFactory();
+      return tls;
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException(
           "Cannot read ca_pem in cluster.json: " + e.getMessage(), e);

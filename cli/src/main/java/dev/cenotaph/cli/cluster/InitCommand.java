@@ -1,0 +1,51 @@
+package dev.cenotaph.cli.cluster;
+
+import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.launcher.Deployment;
+import dev.cenotaph.launcher.Deployment.Bundle;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = {
+      "Write a bundle of configuration, tokens and certificates for each host of a topology.",
+      "Run it again on the same folder to add a store or a host; the cluster keeps its id and keys."
+    },
+    footer = "  cenotaph init --topology topology.json --dir production")
+@SuppressWarnings("NullAway.Init") // picocli sets the field.
+public final class InitCommand extends ClusterCommand {
+  @Option(
+      names = "--topology",
+      required = true,
+      paramLabel = "FILE",
+      description = "The stores, and the hosts that their nodes run on.")
+  Path topologyFile;
+
+  @Option(
+      names = "--new-keys",
+      description =
+          "Start a new certificate authority and new node tokens, which shuts out the old ones."
+              + " Every host and every client then needs the new files.")
+  boolean newKeys;
+
+  @Override
+  protected void run() throws IOException {
+    for (Bundle bundle : new Deployment(dir, topologyFile, newKeys).write()) {
+      print(
+          bundle,
+          "Copy %s/ to %s on %s, for %s."
+              .formatted(
+                  bundle.path(),
+                  bundle.dir(),
+                  bundle.address(),
+                  String.join(", ", bundle.nodes())));
+    }
+    remarks()
+        .printf(
+            "Then run \"cenotaph up --dir DIR\" on each host.%n"
+                + "Operators need cluster.json. Keep keys.json safe, and off the hosts.%n");
+  }
+}

@@ -1,0 +1,139 @@
+package dev.cenotaph.launcher;
+
+import com.google.common.net.InetAddresses;
+import dev.cenotaph.protocol.config.Tls;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A cluster's own certificate authority, as PEM text. Every key is ECDSA on P-256. */
+record CertificateAuthority(String certificatePem, String keyPem) {
+  /** So early that a machine which boots with a reset clock can still connect. */
+  private static final Instant VALID_FROM = Instant.EPOCH;
+
+  private static final Duration CA_LIFE = Duration.ofDays(30 * 365);
+  private static final Duration NODE_LIFE = Duration.ofDays(10 * 365);
+  private static final int SERIAL_BITS = 127;
+
+  static CertificateAuthority create(String clusterId) throws IOException {
+    try {
+      KeyPair keys = newKeys();
+      // The space keeps this name apart from any node's.
+      X500Name name = new X500Name("CN=Cenotaph " + clusterId);
+      X509v3CertificateBuilder certificate =
+          draft(name, name, keys, CA_LIFE)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      return new CertificateAuthority(sign(certificate, keys.getPrivate()), privatePem(keys));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("Cannot create the certificate authority: " + e.getMessage(), e);
+    }
+  }
+
+  /** A new key, certified to serve at an address and to call other nodes under the node's name. */
+  Tls certify(String node, String address) throws IOException {
+    try {
+      X509CertificateHolder own = (X509CertificateHolder) parse(certificatePem);
+      KeyPair keys = newKeys();
+      int kind = InetAddresses.isInetAddress(address) ? GeneralName.iPAddress : GeneralName.dNSName;
+      KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+      X509v3CertificateBuilder certificate =
+          draft(own.getSubject(), new X500Name("CN=" + node), keys, NODE_LIFE)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
+              .addExtension(
+                  Extension.subjectAlternativeName,
+                  false,
+                  new GeneralNames(new GeneralName(kind, address)))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(own.getSubjectPublicKeyInfo()));
+      PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parse(keyPem));
+      return new Tls(certificatePem, sign(certificate, signer), privatePem(keys));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("Cannot certify " + node + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, KeyPair keys, Duration life)
+      throws GeneralSecurityException, IOException {
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(SERIAL_BITS, new SecureRandom()),
+            Date.from(VALID_FROM),
+            Date.from(Instant.now().plus(life)),
+            subject,
+            keys.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+  }
+
+  private static String sign(X509v3CertificateBuilder certificate, PrivateKey key)
+      throws OperatorCreationException, IOException {
+    return pem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+  }
+
+  private static String privatePem(KeyPair keys) throws IOException {
+    return pem(new JcaPKCS8Generator(keys.getPrivate(), null));
+  }
+
+  private static String pem(Object item) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+      writer.writeObject(item);
+    }
+    return text.toString();
+  }
+
+  private static Object parse(String pem) throws IOException {
+    try (PEMParser parser = new PEMParser(new StringReader(pem))) {
+      return parser.readObject();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "CertificateAuthority[hidden]";
+  }
+}

@@ -1,0 +1,133 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the folder from which a cluster on many machines is set up: {@code cluster.json} for
+ * operators, {@code keys.json}, and under {@code hosts} a bundle with each host's own secrets.
+ */
+public final class Deployment {
+  /** A host's files, written to {@code path}, to be copied to {@code dir} on that host. */
+  public record Bundle(String address, String path, String dir, List<String> nodes) {}
+
+  /** A bundle holds no operator's token, so that one lost host does not give away the cluster. */
+  private static final ClusterFile.Tokens NO_TOKENS = new ClusterFile.Tokens("", "", "");
+
+  private final Path dir;
+  private final Placement placement;
+  private final ClusterMap map;
+  private final ClusterFile.Tokens tokens;
+  private final KeysFile keys;
+
+  /**
+   * Plans a new cluster, or a change to the one in {@code dir}, which keeps its id and tokens.
+   *
+   * @param newKeys whether to shut out every certificate and node token issued so far
+   */
+  public Deployment(Path dir, Path topologyFile, boolean newKeys) throws IOException {
+    checkArgument(!Files.isRegularFile(dir), "%s is a file, not a folder", dir);
+    this.dir = dir.toAbsolutePath().normalize();
+    placement = TopologyFile.read(topologyFile, TopologyFile::placement);
+    ClusterFile earlier = Layout.exists(dir) ? Layout.readClusterFile(dir) : null;
+    checkArgument(
+        earlier == null || (earlier.caPem() != null && !Files.exists(HostFile.in(dir))),
+        "%s holds a running cluster's files; use the folder that init wrote, or a new one",
+        dir);
+    checkArgument(
+        earlier != null || !Files.exists(KeysFile.in(dir)),
+        "%s holds keys.json but no cluster.json; put that file back, or use another folder",
+        dir);
+    checkArgument(
+        earlier == null || newKeys || Files.exists(KeysFile.in(dir)),
+        "%s has no keys.json; put it back, or give every node new keys with --new-keys",
+        dir);
+    map =
+        placement.after(
+            earlier == null
+                ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
+                : earlier.map());
+    tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
+    keys = keys(earlier == null || newKeys ? null : Json.read(KeysFile.in(dir), KeysFile.class));
+  }
+
+  private KeysFile keys(@Nullable KeysFile earlier) throws IOException {
+    Map<String, String> known = earlier == null ? Map.of() : earlier.nodeTokens();
+    Map<String, String> nodeTokens = new LinkedHashMap<>();
+    map.nodes()
+        .forEach(n -> nodeTokens.put(n.name(), known.getOrDefault(n.name(), Secrets.token())));
+    return new KeysFile(
+        KeysFile.FORMAT,
+        earlier == null ? CertificateAuthority.create(map.id()) : earlier.ca(),
+        nodeTokens);
+  }
+
+  /** Writes everything. Each node gets a new certificate, and its older ones stay valid. */
+  public List<Bundle> write() throws IOException {
+    Secrets.createFolder(dir.resolve("hosts"));
+    Secrets.write(Layout.clusterFile(dir), clusterFile(tokens));
+    Secrets.write(KeysFile.in(dir), keys);
+    List<Bundle> bundles = new ArrayList<>();
+    for (Host host : placement.hosts()) {
+      bundles.add(write(host));
+    }
+    return bundles;
+  }
+
+  private Bundle write(Host host) throws IOException {
+    Path bundle = dir.resolve("hosts").resolve(host.address());
+    List<String> nodes = placement.nodesOn(host).stream().map(Place::name).toList();
+    Secrets.createFolder(NodeFolder.parent(bundle));
+    if (Files.exists(HostFile.in(bundle))) {
+      for (String former : Json.read(HostFile.in(bundle), HostFile.class).nodes()) {
+        if (!nodes.contains(former)) {
+          Files.deleteIfExists(NodeFolder.of(bundle, former).config());
+        }
+      }
+    }
+    List<Grant> grants = Secrets.grants(tokens, keys.nodeTokens());
+    for (String name : nodes) {
+      NodeFolder folder = NodeFolder.of(bundle, name);
+      DurableFiles.createFolder(folder.path());
+      Secrets.write(folder.config(), config(host, map.node(name), grants));
+    }
+    Secrets.write(Layout.clusterFile(bundle), clusterFile(NO_TOKENS));
+    String home = host.home().toString();
+    Secrets.write(HostFile.in(bundle), new HostFile(HostFile.FORMAT, host.address(), home, nodes));
+    return new Bundle(host.address(), bundle.toString(), home, nodes);
+  }
+
+  private NodeConfig config(Host host, NodeSpec node, List<Grant> grants) throws IOException {
+    return new NodeConfig(
+        NodeConfig.FORMAT,
+        node.name(),
+        map,
+        host.listensOn(),
+        Objects.requireNonNull(keys.nodeTokens().get(node.name())),
+        grants,
+        keys.ca().certify(node.name(), host.address()),
+        node.store() == null ? null : host.foldersOf(node.name()));
+  }
+
+  private ClusterFile clusterFile(ClusterFile.Tokens given) {
+    return new ClusterFile(
+        ClusterFile.FORMAT, map.id(), map.stores(), map.nodes(), given, keys.ca().certificatePem());
+  }
+}

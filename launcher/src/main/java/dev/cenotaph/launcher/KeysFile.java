@@ -1,0 +1,24 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.util.Map;
+
+/** {@code keys.json}: what it takes to make a node of the cluster. No host's bundle holds it. */
+record KeysFile(int format, CertificateAuthority ca, Map<String, String> nodeTokens) {
+  static final int FORMAT = 1;
+
+  KeysFile {
+    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+  }
+
+  static Path in(Path dir) {
+    return dir.resolve("keys.json");
+  }
+
+  @Override
+  public String toString() {
+    return "KeysFile[hidden]";
+  }
+}

@@ -1,0 +1,32 @@
+package dev.cenotaph.launcher;
+
+import com.google.common.net.HostAndPort;
+import dev.cenotaph.protocol.config.NodeSpec;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a topology, before it has an address. The store is null for an authority node. */
+record Place(String name, @Nullable String store, int shard) {
+  int ports() {
+    return store == null ? Ports.PER_AUTHORITY_NODE : Ports.PER_STORE_NODE;
+  }
+
+  /** The node with its ports from {@code port} up, and its folder under {@code dir}. */
+  NodeSpec at(String httpScheme, String httpHost, String host, int port, Path dir) {
+    NodeFolder folder = NodeFolder.of(dir, name);
+    return new NodeSpec(
+        name,
+        store,
+        shard,
+        httpScheme + "://" + address(httpHost, port),
+        address(host, port + 1),
+        store == null ? List.of(address(host, port + 2), address(host, port + 3)) : List.of(),
+        folder.data().toString(),
+        folder.pidFile().toString());
+  }
+
+  private static String address(String host, int port) {
+    return HostAndPort.fromParts(host, port).toString();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Puts every node of a topology on one of its hosts, and gives it ports there. */
+record Placement(Topology topology, List<Host> hosts) {
+  Placement {
+    Set<String> addresses = new HashSet<>();
+    List<Place> places = topology.places();
+    for (Host host : hosts) {
+      checkArgument(host != null, "hosts holds a null");
+      checkArgument(addresses.add(host.address()), "two hosts are at %s", host.address());
+      for (String name : host.nodes()) {
+        checkArgument(
+            places.stream().anyMatch(node -> name.equals(node.name()) || name.equals(node.store())),
+            "host %s names \"%s\", which is no node or store of the topology",
+            host.address(),
+            name);
+      }
+    }
+    for (Place node : places) {
+      List<String> at = hosts.stream().filter(host -> host.runs(node)).map(Host::address).toList();
+      checkArgument(
+          at.size() == 1, "%s must be on exactly one host, but is on %s", node.name(), at);
+    }
+  }
+
+  List<Place> nodesOn(Host host) {
+    return topology.places().stream().filter(host::runs).toList();
+  }
+
+  /** Places the nodes of a cluster that was {@code earlier}; those that stay keep their ports. */
+  ClusterMap after(ClusterMap earlier) {
+    Map<String, NodeSpec> placed = new HashMap<>();
+    hosts.forEach(host -> placeOn(host, earlier, placed));
+    ClusterMap map =
+        new ClusterMap(
+            earlier.id(),
+            topology.stores(),
+            topology.places().stream()
+                .map(node -> Objects.requireNonNull(placed.get(node.name())))
+                .toList());
+    checkChange(earlier, map);
+    return map;
+  }
+
+  private void placeOn(Host host, ClusterMap earlier, Map<String, NodeSpec> placed) {
+    Map<String, Integer> kept = new HashMap<>();
+    RangeSet<Integer> taken = TreeRangeSet.create();
+    for (NodeSpec node : earlier.nodes()) {
+      int port = URI.create(node.http()).getPort();
+      Place place = new Place(node.name(), node.store(), node.shard());
+      if (on(host, place, port).rpc().equals(node.rpc())) {
+        kept.put(node.name(), port);
+        taken.add(Range.closedOpen(port, port + place.ports()));
+      }
+    }
+    for (Place node : nodesOn(host)) {
+      int port = kept.getOrDefault(node.name(), host.firstPort());
+      while (!kept.containsKey(node.name())
+          && taken.intersects(Range.closedOpen(port, port + node.ports()))) {
+        port++;
+      }
+      checkArgument(
+          port + node.ports() - 1 <= Ports.HIGHEST,
+          "host %s runs out of ports; lower its base_port",
+          host.address());
+      taken.add(Range.closedOpen(port, port + node.ports()));
+      placed.put(node.name(), on(host, node, port));
+    }
+  }
+
+  private static NodeSpec on(Host host, Place node, int port) {
+    return node.at("https", host.address(), host.address(), port, host.home());
+  }
+
+  private static void checkChange(ClusterMap earlier, ClusterMap now) {
+    checkArgument(
+        earlier.nodes().isEmpty() || rafts(earlier).equals(rafts(now)),
+        "The authority's nodes and their addresses are fixed, and are %s; replace a lost machine"
+            + " under its name",
+        rafts(earlier));
+    for (StoreSpec old : earlier.stores()) {
+      checkArgument(
+          now.stores().stream()
+              .filter(store -> store.name().equals(old.name()))
+              .allMatch(store -> store.with(old.lease()).equals(old)),
+          "The kind, shards and primary of %s are fixed; add a store with another name",
+          old.name());
+    }
+  }
+
+  private static List<String> rafts(ClusterMap map) {
+    return map.authority().stream().map(node -> node.raft().get(0)).toList();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.cenotaph.launcher;
+
+import com.google.common.io.BaseEncoding;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Makes tokens, and writes the files that hold them. */
+final class Secrets {
+  private static final int TOKEN_BYTES = 24;
+
+  private Secrets() {}
+
+  static String token() {
+    byte[] bytes = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return BaseEncoding.base16().lowerCase().encode(bytes);
+  }
+
+  static ClusterFile.Tokens tokens() {
+    return new ClusterFile.Tokens(token(), token(), token());
+  }
+
+  static List<Grant> grants(ClusterFile.Tokens tokens, Map<String, String> nodeTokens) {
+    List<Grant> grants = new ArrayList<>();
+    grants.add(Grant.of("operator", Role.OPERATOR, tokens.operator()));
+    grants.add(Grant.of("auditor", Role.AUDITOR, tokens.auditor()));
+    grants.add(Grant.of("writer", Role.WRITER, tokens.writer()));
+    nodeTokens.forEach((node, token) -> grants.add(Grant.of(node, Role.NODE, token)));
+    return grants;
+  }
+
+  /** Creates a folder that only its owner can enter. */
+  static void createFolder(Path folder) throws IOException {
+    DurableFiles.createFolder(folder);
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Replaces a file, in one step, with JSON that only its owner can read. */
+  static void write(Path file, Object contents) throws IOException {
+    Path draft =
+        Files.createTempFile(
+            file.resolveSibling(""),
+            "draft",
+            null,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.write(draft, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(contents));
+    DurableFiles.sync(draft);
+    DurableFiles.rename(draft, file);
+  }
+}

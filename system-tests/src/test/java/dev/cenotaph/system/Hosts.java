@@ -1,0 +1,118 @@
+package dev.cenotaph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.cli.Cenotaph;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.launcher.ExitGuard;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.Ports;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Three machines, played by loopback addresses and folders, set up with the operator's commands.
+ */
+final class Hosts implements AutoCloseable {
+  static final List<String> ADDRESSES = List.of("localhost", "127.0.0.2", "127.0.0.3");
+
+  private final Path root;
+  private final int basePort = Ports.findFree(Topology.standard());
+  private final ExitGuard guard = new ExitGuard(this::killAll);
+
+  Hosts(Path root) throws IOException {
+    this.root = root;
+  }
+
+  /** The folder that init writes. */
+  Path office() {
+    return root.resolve("office");
+  }
+
+  Path home(int host) {
+    return root.resolve("host-" + host);
+  }
+
+  ClusterFile cluster() {
+    return Layout.readClusterFile(office());
+  }
+
+  Layout layout(int host) throws IOException {
+    return Layout.open(home(host));
+  }
+
+  /** Runs init for key-value stores, the first on host 0, the second on host 1, and so on. */
+  void init(List<String> stores, String... options) throws IOException {
+    List<Map<String, Object>> hosts = new ArrayList<>();
+    for (int i = 0; i < ADDRESSES.size(); i++) {
+      hosts.add(
+          Map.of(
+              "address", ADDRESSES.get(i),
+              "bind", "127.0.0." + (i + 1),
+              "base_port", basePort,
+              "dir", home(i).toString(),
+              "nodes",
+                  Stream.concat(Stream.of("authority-" + i), stores.stream().skip(i).limit(1))
+                      .toList()));
+    }
+    List<?> kinds = stores.stream().map(name -> Map.of("name", name, "kind", "key-value")).toList();
+    Path topology = root.resolve("topology.json");
+    Json.MAPPER.writeValue(topology.toFile(), Map.of("stores", kinds, "hosts", hosts));
+    run(
+        0,
+        office(),
+        Stream.concat(Stream.of("init", "--topology", topology.toString()), Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  /** Copies a host's bundle into place, and starts its nodes. */
+  void install(int host) throws IOException {
+    Path bundle = office().resolve("hosts").resolve(ADDRESSES.get(host));
+    try (Stream<Path> files = Files.walk(bundle)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = home(host).resolve(bundle.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    run(0, home(host), "up");
+  }
+
+  /** Runs the command as a process, and returns all that it printed. */
+  String run(int exitCode, Path dir, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")));
+    command.add(Cenotaph.class.getName());
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--dir", dir.toString()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.onExit().join().exitValue()).as(output).isEqualTo(exitCode);
+    return output;
+  }
+
+  private void killAll() {
+    IntStream.range(0, ADDRESSES.size())
+        .filter(host -> Layout.isBundle(home(host)))
+        .forEach(host -> Io.run(() -> LocalCluster.of(layout(host)).killAll()));
+  }
+
+  @Override
+  public void close() {
+    guard.close();
+  }
+}
