@@ -116,6 +116,7 @@ final class Session {
         "set_up_rows_per_s", run.setUpRows * US_PER_S / Math.max(1, run.clock.nowUs() - erasedUs));
     awaitReplicas();
     rollbacks.takeCensus();
+    run.meters.retries.reset();
   }
 
   private void sendTraffic() throws InterruptedException {

@@ -10,10 +10,13 @@ import java.util.function.Supplier;
 /** Sends requests when they are due, from warm-up to the end, however slowly answers come. */
 final class OpenLoop {
   /** Waking for each request would cost more than sending it. Latency includes this delay. */
-  private static final long SHORTEST_SLEEP_US = 100;
+  private static final long SHORTEST_SLEEP_US = 250;
 
   /** A generator that is this far behind at the end stops, and the rate reported shows it. */
   private static final long LONGEST_OVERRUN_US = 5_000_000;
+
+  /** The client hands a request to gRPC on the caller's thread, and that is most of its cost. */
+  private static final double REQUESTS_PER_THREAD_S = 10_000;
 
   private OpenLoop() {}
 
@@ -23,9 +26,10 @@ final class OpenLoop {
   }
 
   static CompletableFuture<Void> start(
-      Run run, double perS, List<WriteBurst> bursts, double perThreadS, Supplier<Sender> senders) {
+      Run run, double perS, List<WriteBurst> bursts, Supplier<Sender> senders) {
     Pace pace = new Pace(perS, bursts, -run.workload.warmupS(), run.workload.durationS());
-    int threads = (int) Math.ceil(pace.peakPerS() / perThreadS);
+    int mostThreads = 1 + Runtime.getRuntime().availableProcessors() / 2;
+    int threads = (int) Math.min(mostThreads, Math.ceil(pace.peakPerS() / REQUESTS_PER_THREAD_S));
     List<CompletableFuture<Void>> loops = new ArrayList<>();
     for (int thread = 0; thread < threads; thread++) {
       int first = thread;

@@ -10,6 +10,7 @@ import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +25,11 @@ import java.util.stream.IntStream;
 public final class Preloader {
   private static final int CORES_PER_THREAD = 8;
   private static final int ERASE_REQUESTS_IN_FLIGHT = 4;
-  private static final int BYTES_IN_FLIGHT_PER_THREAD = 8 << 20;
+  private static final int BYTES_IN_FLIGHT_PER_THREAD = 2 << 20;
   private static final int OVERHEAD_BYTES = 256;
 
   private final Run run;
+  private final Clients clients;
   private final AuthorityClient authority;
   private final Writer writer;
   private final int threads = 1 + Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD;
@@ -35,6 +37,7 @@ public final class Preloader {
 
   public Preloader(Run run, Clients clients, Writer writer) {
     this.run = run;
+    this.clients = clients;
     this.writer = writer;
     authority = clients.authority();
   }
@@ -72,6 +75,15 @@ public final class Preloader {
     }
     run.tasks.awaitAll(shares);
     writer.drain();
+    // A read waits for its engine, so traffic does not begin behind rows that are still unapplied.
+    for (int store : run.stores.primaries().toArray()) {
+      for (int node : run.stores.nodes(store)) {
+        NodeSpec spec = run.stores.node(node);
+        run.tasks.await(
+            run.tasks.insist(
+                "read " + spec.name(), () -> clients.checking(store).scan(spec.shard(), "", 1)));
+      }
+    }
   }
 
   private CompletableFuture<Void> erase(int[] subjects) {

@@ -7,8 +7,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One thread's share of the reads. They follow the mix, spread over a store and its replicas. */
 public final class ReadTraffic implements OpenLoop.Sender {
-  private static final double READS_PER_THREAD_S = 20_000;
-
   private final Run run;
   private final Clients clients;
   private final Probes probes;
@@ -26,11 +24,7 @@ public final class ReadTraffic implements OpenLoop.Sender {
   /** Completes when the last read has been sent. */
   public static CompletableFuture<Void> start(Run run, Clients clients, Probes probes) {
     return OpenLoop.start(
-        run,
-        run.workload.reads().perS(),
-        List.of(),
-        READS_PER_THREAD_S,
-        () -> new ReadTraffic(run, clients, probes));
+        run, run.workload.reads().perS(), List.of(), () -> new ReadTraffic(run, clients, probes));
   }
 
   @Override

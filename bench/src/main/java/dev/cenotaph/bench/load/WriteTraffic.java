@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One thread's share of the clients' writes. Successive writes go to successive clients. */
 public final class WriteTraffic implements OpenLoop.Sender {
-  private static final double WRITES_PER_THREAD_S = 100_000;
   private static final int SEND_DELAY_SAMPLED_EVERY = 64;
 
   private final Run run;
@@ -35,12 +34,7 @@ public final class WriteTraffic implements OpenLoop.Sender {
   /** Completes when the last write has been sent. */
   public static CompletableFuture<Void> start(Run run, Writer writer) {
     Workload.Writes writes = run.workload.writes();
-    return OpenLoop.start(
-        run,
-        writes.perS(),
-        writes.bursts(),
-        WRITES_PER_THREAD_S,
-        () -> new WriteTraffic(run, writer));
+    return OpenLoop.start(run, writes.perS(), writes.bursts(), () -> new WriteTraffic(run, writer));
   }
 
   @Override
@@ -113,7 +107,7 @@ public final class WriteTraffic implements OpenLoop.Sender {
    * of the writes, with no memory for each subject.
    */
   private static final class WrittenKeys {
-    private static final int CAPACITY = 1 << 16;
+    private static final int CAPACITY = 1 << 14;
 
     private final int[] subjects = new int[CAPACITY];
     private final byte[] generations = new byte[CAPACITY];
