@@ -1,0 +1,83 @@
+# The bench and its checker
+
+All figures are from a 32-core machine that was shared with builds and other clusters, at load
+averages from 26 to 97. They show orders of magnitude, not capacity.
+
+## Checking 100M writes in bounded memory
+
+| option | verdict |
+|---|---|
+| Keep a model of every store in memory during the run | Grows with the run, adds collector pauses to the latency being measured, and cannot be rechecked. Not built. |
+| One event log, sorted afterwards | Twice the disk, and an external sort to write. Not built. |
+| **Split the history by subject as it is recorded** | Every promise is about one subject, so each part is checked alone and in parallel. Chosen. |
+
+A write takes 18 bytes. The checker went through 32M events in 7.4 s and 44M in 5.5 s. The floor on its
+memory is the largest subject: a whale's events are all in one part.
+
+Values are derived from the write's id, and the final scan keeps only a CRC of each row. The id is not
+inside the value, which may be shorter than an id, so the checker tries each write to the row's key.
+
+Slices of one random pool would have made values free of allocation, but they repeat, and a
+compressor with a large window would flatter the stores. Search values pull the other way: with wholly
+random words nearly every term would be new, unlike any real text. They use 65,536 words, which
+Deflate does not halve. A compressor that learns the whole vocabulary could.
+
+## What the checker needs from the client
+
+A job can be handed out before an erasure's acknowledgement and reach its handler after it. Judged by
+the handler's clock that is a false violation, so a job carries the time at which its take was sent.
+A take that waits up to 500 ms is judged from its start, which leaves a blind spot of that length when a
+queue is idle.
+
+`eraseAll` follows a subject to its newest generation. A duplicate request that is answered after a
+reopening would therefore erase the subject again, rightly. The bench reopens only once both are answered.
+
+## The generator
+
+First guess: a thread for each 100,000 writes/s, since drawing and recording a write is cheap. On a
+real cluster one thread fell 11.6 s behind at 50,000/s. With 64 clients and 9 nodes there are 576
+streams, most writes leave in a batch of their own, and the caller's thread does gRPC's work for each.
+There is now a thread for each 10,000/s, up to half the cores, and `send_delay_p99_ms` in every report
+shows whether latency came from the bench. It was still 2.3 s at 100,000/s on a machine three times
+oversubscribed, from a backlog built up while the JVM warmed.
+
+Giving all of one wake-up's writes to one client would make large batches and a better score. It would
+also make `writes.clients` meaningless, so writes go round the clients one at a time.
+
+| null sink, 1M writes/s | CPU-s a million | send delay p99 | load average |
+|---|---|---|---|
+| sleeps of at least 100 µs | 5.2 | 58 ms | 41 |
+| **at least 250 µs** | 4.1 | 2.4 ms | 26 |
+
+The loads differ, so the delays say little. On a real cluster at 100,000/s the bench's process took 48
+CPU-s a million. In a profile, 65% of the Java samples were on gRPC's network threads, 10% on the clients'
+timers and 20% on the bench's own threads, which include the clients' send path. Its G1 pauses were 13 to
+46 ms, about one in 3 s, and they count in every latency.
+
+## Set-up
+
+Rows went in at 203,000 to 281,000 a second. A write is acknowledged before its engine applies it, so
+at first traffic began with a backlog: for 23 s no erasure completed. Set-up now ends with a read of every
+node, which waits for the engine; that took about 15 s more, and the first erasures then completed at once.
+
+Erasing 2M subjects ran at 58,000 a second with 4 requests of 10,000 in flight, and no faster with 12.
+The nodes were the busy processes, so the limit is theirs, and short of the 100,000 wanted.
+
+## Isolating a node without root
+
+| option | verdict |
+|---|---|
+| iptables or network namespaces | Need root. |
+| A switch in the product | Tests code that production never runs, and could be left on. |
+| A proxy setting | Ratis ignores it. |
+| One relay port for each node | Knows the destination and not the source, so it cannot cut what a node sends. |
+| **A hosts file for each JVM, and a relay address for each source** | Knows both ends, and nodes keep one shared configuration. Chosen. |
+
+The relay holds bytes rather than closing connections: a reset is the easy failure, and silence is the one
+that finds missing timeouts.
+
+## Copying a running disk
+
+Pausing for a whole copy would take seconds on a large store. The copy is made while the node runs, and
+only what changed is copied under the pause. A file changed twice within one tick of the file system's
+clock looks unchanged, so any file modified within 100 ms of a pass is copied again in the next.
