@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * One file of the fence log. It remembers the offset and hash at the start of every block of 64
@@ -22,7 +23,7 @@ final class FenceSegment {
   static final int CAPACITY = 1 << 18;
 
   private static final int BLOCK = 64;
-  private static final byte[] MAGIC = "cenotaph fences ".getBytes(US_ASCII);
+  private static final Pattern ANY_FORMAT = Pattern.compile("cenotaph fences \\d+\n");
   private static final byte[] FORMAT = "cenotaph fences 1\n".getBytes(US_ASCII);
 
   /** The format line, then the chain's hash before the first entry. */
@@ -59,7 +60,10 @@ final class FenceSegment {
     this.file = file;
     byte[] bytes = file.read(0, (int) file.size());
     boolean whole = bytes.length >= HEADER_BYTES;
-    if (whole && startsWith(bytes, MAGIC) && !startsWith(bytes, FORMAT)) {
+    // A crash can tear the format line too, so only a whole one speaks of another release.
+    if (whole
+        && ANY_FORMAT.matcher(new String(bytes, 0, HEADER_BYTES, US_ASCII)).lookingAt()
+        && !startsWith(bytes, FORMAT)) {
       throw new IllegalStateException("The fence log was written by a later release");
     }
     whole &= startsWith(bytes, FORMAT);

@@ -81,6 +81,18 @@ class FenceLogTest {
   }
 
   @Test
+  void startsAfreshWhereverTheHeaderIsTorn() throws IOException {
+    open().close();
+    Path file = folder.resolve("fences-0");
+    byte[] header = Files.readAllBytes(file);
+    for (int kept = 0; kept < header.length; kept++) {
+      Files.write(file, Arrays.copyOf(Arrays.copyOf(header, kept), header.length + 9));
+      open().close();
+      assertThat(file).hasBinaryContent(header);
+    }
+  }
+
+  @Test
   void refusesALaterFormat() throws IOException {
     Files.writeString(folder.resolve("fences-0"), "cenotaph fences 2\n" + "x".repeat(99));
     assertThatIllegalStateException().isThrownBy(this::open).withMessageContaining("later release");
