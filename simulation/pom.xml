@@ -20,5 +20,11 @@
       <artifactId>cenotaph-authority</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- mutants/run starts single unit tests with it. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

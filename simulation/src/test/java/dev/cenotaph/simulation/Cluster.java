@@ -1,0 +1,104 @@
+package dev.cenotaph.simulation;
+
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.Settings;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.simulation.authority.Authorities;
+import dev.cenotaph.simulation.store.StoreHost;
+import dev.cenotaph.simulation.world.Host;
+import dev.cenotaph.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The simulated machines. Their number, shape and limits are drawn from the seed. */
+public final class Cluster {
+  /** The store that is always there, and never retires. */
+  public static final String LEDGER = "ledger";
+
+  private final World world;
+  private final Supplier<Lease> leases;
+  private final Authorities authorities;
+  private final List<StoreHost> stores = new ArrayList<>();
+
+  /** {@code leases} chooses each store's lease, or null for none. */
+  Cluster(World world, Supplier<Lease> leases) {
+    this.world = world;
+    this.leases = leases;
+    int shards = world.random().nextInt(1, 3);
+    List<StoreSpec> specs = new ArrayList<>(List.of(spec(LEDGER, shards, null)));
+    if (world.chance(0.6)) {
+      specs.add(spec("replica", shards, LEDGER));
+    }
+    if (world.chance(0.5)) {
+      specs.add(spec("search", 1, null));
+    }
+    int members = world.pick(List.of(3, 5));
+    world.note("cluster: " + members + " authority nodes", specs);
+    authorities = new Authorities(world, new ClusterMap("simulated", specs, List.of()), members);
+    authorities.hosts().forEach(Host::start);
+    specs.forEach(spec -> add(spec).forEach(Host::start));
+  }
+
+  public Authorities authorities() {
+    return authorities;
+  }
+
+  public List<StoreHost> stores() {
+    return stores;
+  }
+
+  public List<Host> hosts() {
+    return Stream.<Host>concat(authorities.hosts().stream(), stores.stream()).toList();
+  }
+
+  /** The node of each store that holds the subject. */
+  public List<StoreHost> owners(String subject) {
+    return stores.stream().filter(host -> host.identity().owns(subject)).toList();
+  }
+
+  StoreSpec spec(String name, int shards, String primary) {
+    return new StoreSpec(name, StoreKind.KEY_VALUE, shards, primary, leases.get());
+  }
+
+  Lease drawLease() {
+    return leases.get();
+  }
+
+  /** Half of all clusters have no lease at all, and the others mix the three modes. */
+  static Supplier<Lease> anyLeases(World world) {
+    double share = world.pick(List.of(0.0, 0.67));
+    return () ->
+        world.chance(share)
+            ? new Lease(world.random().nextInt(1, 3), world.pick(List.of(Lease.Use.values())))
+            : null;
+  }
+
+  /** Adds a store's machines, without starting them. */
+  List<StoreHost> add(StoreSpec spec) {
+    List<StoreHost> primaries =
+        stores.stream().filter(host -> host.store().equals(spec.primary())).toList();
+    List<StoreHost> added = new ArrayList<>();
+    for (int shard = 0; shard < spec.shards(); shard++) {
+      Identity identity = new Identity(authorities.map().id(), spec, shard);
+      StoreHost primary = primaries.isEmpty() ? null : primaries.get(shard);
+      added.add(new StoreHost(world, authorities, identity, settings(), primary));
+    }
+    stores.addAll(added);
+    return added;
+  }
+
+  /** Limits are often tiny, so that a short run reaches them. */
+  private Settings settings() {
+    Settings usual = Settings.DEFAULT;
+    return new Settings(
+        world.chance(0.3) ? usual.deadline() : world.between(200, 2000),
+        world.chance(0.7) ? usual.barrierInterval() : world.between(0.1, 20),
+        world.chance(0.8) ? usual.memoryBytes() : 40_000,
+        world.chance(0.7) ? usual.spoolBytes() : 200);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.cenotaph.simulation;
+
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.simulation.checks.AuditChecks;
+import dev.cenotaph.simulation.checks.DiskChecks;
+import dev.cenotaph.simulation.checks.History;
+import dev.cenotaph.simulation.checks.RowChecks;
+import dev.cenotaph.simulation.clients.Apps;
+import dev.cenotaph.simulation.clients.Operator;
+import dev.cenotaph.simulation.world.World;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** One seed's cluster, clients and checks. */
+final class Simulation {
+  private static final int SEEDS_PER_OUTAGE = 100;
+
+  private final long seed;
+  private final World world;
+  private final Cluster cluster;
+  private final History history;
+  private final AuditChecks audit;
+  private final RowChecks rows;
+  private final Apps apps;
+  private final Operator operator;
+
+  /** {@code tracer} gets a line for each thing of note, unless it is null. */
+  Simulation(long seed, Consumer<String> tracer) {
+    this(seed, tracer, Cluster::anyLeases);
+  }
+
+  Simulation(long seed, Consumer<String> tracer, Function<World, Supplier<Lease>> leases) {
+    this.seed = seed;
+    world = new World(seed, tracer);
+    cluster = new Cluster(world, leases.apply(world));
+    history = new History(world);
+    cluster.stores().forEach(node -> history.toldRegistered(node.store()));
+    audit = new AuditChecks(world, cluster.authorities().audit());
+    rows = new RowChecks(world, history, audit);
+    apps = new Apps(world, rows, new DiskChecks(world, history, cluster.stores()));
+    operator = new Operator(world, cluster.authorities(), history);
+  }
+
+  /** Requests and faults, then healing and convergence. Throws the first {@link Violation}. */
+  void run() {
+    Workload workload = new Workload(this);
+    Faults faults = new Faults(this);
+    world.pass(world.between(100, 3000));
+    workload.start();
+    faults.start();
+    world.pass(world.between(5000, 15_000));
+    workload.stop();
+    faults.heal();
+    converge();
+    if (seed % SEEDS_PER_OUTAGE == 0) {
+      new Outage(Duration.ofSeconds(20), 2000).endure(this);
+      converge();
+    }
+  }
+
+  void converge() {
+    new Convergence(this).await();
+  }
+
+  World world() {
+    return world;
+  }
+
+  Cluster cluster() {
+    return cluster;
+  }
+
+  History history() {
+    return history;
+  }
+
+  AuditChecks audit() {
+    return audit;
+  }
+
+  RowChecks rows() {
+    return rows;
+  }
+
+  Apps apps() {
+    return apps;
+  }
+
+  Operator operator() {
+    return operator;
+  }
+}

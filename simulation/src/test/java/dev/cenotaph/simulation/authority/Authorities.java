@@ -1,0 +1,44 @@
+package dev.cenotaph.simulation.authority;
+
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.simulation.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The authority's machines and its two groups. */
+public final class Authorities {
+  private final ClusterMap map;
+  private final RaftGroup fences;
+  private final RaftGroup audit;
+  private final List<AuthorityHost> hosts;
+
+  public Authorities(World world, ClusterMap map, int members) {
+    this.map = map;
+    List<String> names = IntStream.range(0, members).mapToObj(i -> "authority-" + i).toList();
+    fences = new RaftGroup(world, "fence", names);
+    audit = new RaftGroup(world, "audit", names);
+    hosts = names.stream().map(name -> new AuthorityHost(world, name, this)).toList();
+  }
+
+  public ClusterMap map() {
+    return map;
+  }
+
+  public List<AuthorityHost> hosts() {
+    return hosts;
+  }
+
+  public RaftGroup fences() {
+    return fences;
+  }
+
+  public RaftGroup audit() {
+    return audit;
+  }
+
+  /** Whether the host can lose its disks and leave a majority that has lost nothing. */
+  public boolean canSpare(AuthorityHost victim) {
+    return hosts.stream().filter(host -> host != victim && !host.forgetful()).count()
+        >= fences.majority();
+  }
+}

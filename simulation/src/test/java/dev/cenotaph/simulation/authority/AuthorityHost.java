@@ -1,0 +1,69 @@
+package dev.cenotaph.simulation.authority;
+
+import dev.cenotaph.simulation.world.Address;
+import dev.cenotaph.simulation.world.Host;
+import dev.cenotaph.simulation.world.SimProcess;
+import dev.cenotaph.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An authority machine. */
+public final class AuthorityHost extends Host {
+  record Disks(RaftDisk fences, RaftDisk audit) {
+    static Disks empty() {
+      return new Disks(new RaftDisk(), new RaftDisk());
+    }
+
+    Disks afterCrash() {
+      return new Disks(fences.afterCrash(), audit.afterCrash());
+    }
+  }
+
+  private final Authorities all;
+  private final List<Disks> images = new ArrayList<>();
+  private Disks disks = Disks.empty();
+  private AuthorityProcess program;
+  private boolean forgetful;
+
+  AuthorityHost(World world, String name, Authorities all) {
+    super(world, name);
+    this.all = all;
+  }
+
+  public Address<AuthorityProcess> address() {
+    return new Address<>(name(), () -> program);
+  }
+
+  public AuthorityProcess program() {
+    return program;
+  }
+
+  /** Keeps an image of the disks, to come back to later. */
+  public void takeImage() {
+    images.add(disks.afterCrash());
+  }
+
+  /** Crashes, and comes back with an earlier image of its disks or with empty ones. */
+  public void forget(boolean everything, Duration downtime) {
+    crash(downtime);
+    disks = everything || images.isEmpty() ? Disks.empty() : world.pick(images).afterCrash();
+    forgetful = true;
+  }
+
+  /** Whether it has lost data, and has not yet got it back from the others. */
+  boolean forgetful() {
+    forgetful &= !(process().alive() && program.caughtUp());
+    return forgetful;
+  }
+
+  @Override
+  protected void boot(SimProcess fresh) {
+    program = new AuthorityProcess(all, fresh, disks);
+  }
+
+  @Override
+  protected void losePower() {
+    disks = disks.afterCrash();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.cenotaph.simulation.authority;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.audit.AuditState;
+import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.authority.service.Peer;
+import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.StateSource;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.simulation.world.Endpoint;
+import dev.cenotaph.simulation.world.Network;
+import dev.cenotaph.simulation.world.SimDisk;
+import dev.cenotaph.simulation.world.SimLoop;
+import dev.cenotaph.simulation.world.SimProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The production authority logic and state machines, on stand-in groups. */
+public final class AuthorityProcess implements Endpoint {
+  private static final Duration PEER_DEADLINE = Duration.ofSeconds(2);
+
+  private final Network network;
+  private final SimLoop inbox;
+  private final RaftMember fenceGroup;
+  private final RaftMember auditGroup;
+  private final AuthorityNode node;
+  private final AuditLog audit;
+  private final Set<Consumer<BarrierReply>> streams = new HashSet<>();
+
+  AuthorityProcess(Authorities all, SimProcess process, AuthorityHost.Disks disks) {
+    network = all.fences().world().network();
+    inbox = process.loop("network");
+    SimLoop reads = process.loop("reads");
+    Fences fences = new Fences(all.map().id());
+    fenceGroup = new RaftMember(all.fences(), process, disks.fences(), fences::apply);
+    List<Peer> peers =
+        all.hosts().stream()
+            .filter(host -> !host.name().equals(process.host()))
+            .map(this::peer)
+            .toList();
+    AuthorityNode.Loops loops = new AuthorityNode.Loops(process.loop("changes"), reads);
+    node = new AuthorityNode(all.map(), new Replica(fenceGroup, fences), peers, loops);
+
+    AuditState events = new AuditState(new MemoryTable());
+    auditGroup =
+        new RaftMember(
+            all.audit(),
+            process,
+            disks.audit(),
+            command -> {
+              events.apply(command);
+              return ByteString.EMPTY;
+            });
+    audit = new AuditLog(events, auditGroup, reads);
+  }
+
+  @Override
+  public SimLoop inbox() {
+    return inbox;
+  }
+
+  public AuthorityNode node() {
+    return node;
+  }
+
+  public AuditLog audit() {
+    return audit;
+  }
+
+  public boolean leads() {
+    return fenceGroup.leads();
+  }
+
+  boolean caughtUp() {
+    return fenceGroup.caughtUp() && auditGroup.caughtUp();
+  }
+
+  /** Answers a barrier. A caller's first one also subscribes it to notices. */
+  void barrier(BarrierRequest request, SimLoop caller, Consumer<BarrierReply> stream) {
+    Consumer<BarrierReply> send = reply -> network.reply(inbox, caller, () -> stream.accept(reply));
+    if (streams.add(stream)) {
+      caller.process().onDeath(node.barriers().listen(send));
+    }
+    node.barriers().answer(request).ifPresent(send);
+  }
+
+  private Peer peer(AuthorityHost other) {
+    return revision ->
+        network.call(inbox, other.address(), PEER_DEADLINE, to -> to.node.awaitApplied(revision));
+  }
+
+  /** Every start rebuilds the state from the Raft log. */
+  private static final class Fences implements StateSource {
+    private final FenceState state;
+    private final List<Runnable> watchers = new ArrayList<>();
+
+    Fences(String clusterId) {
+      state = new FenceState(new FenceLog(new SimDisk(), clusterId), new MemoryTable());
+    }
+
+    ByteString apply(ByteString command) {
+      ByteString answer = state.apply(command);
+      watchers.forEach(Runnable::run);
+      return answer;
+    }
+
+    @Override
+    public <T> Optional<T> read(Function<View, T> reader) {
+      return Optional.of(reader.apply(state.view()));
+    }
+
+    @Override
+    public void watch(Runnable task) {
+      watchers.add(task);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.cenotaph.simulation.authority;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.simulation.world.Address;
+import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One group's addresses, and an outside record of what its members have committed. */
+public final class RaftGroup {
+  private final World world;
+  private final String name;
+  private final Map<String, Address<RaftMember>> members = new TreeMap<>();
+  private final Map<String, RaftMember> running = new HashMap<>();
+  private final List<RaftDisk.Entry> committed = new ArrayList<>();
+  private final List<Consumer<ByteString>> observers = new ArrayList<>();
+
+  RaftGroup(World world, String name, List<String> hosts) {
+    this.world = world;
+    this.name = name;
+    hosts.forEach(host -> members.put(host, new Address<>(host, () -> running.get(host))));
+  }
+
+  /** Shows each command once, when some member first takes it to be committed. */
+  public void observe(Consumer<ByteString> observer) {
+    observers.add(observer);
+  }
+
+  World world() {
+    return world;
+  }
+
+  String name() {
+    return name;
+  }
+
+  int majority() {
+    return members.size() / 2 + 1;
+  }
+
+  Set<String> hosts() {
+    return members.keySet();
+  }
+
+  List<String> others(String host) {
+    return hosts().stream().filter(other -> !other.equals(host)).toList();
+  }
+
+  Address<RaftMember> address(String host) {
+    return members.get(host);
+  }
+
+  void listen(String host, RaftMember member) {
+    running.put(host, member);
+  }
+
+  void committed(String host, int index, RaftDisk.Entry entry) {
+    if (index == committed.size()) {
+      committed.add(entry);
+      if (!entry.command().isEmpty()) {
+        observers.forEach(observer -> observer.accept(entry.command()));
+      }
+    } else if (!committed.get(index).equals(entry)) {
+      lost(host, index);
+    }
+  }
+
+  void lost(String host, int index) {
+    world.require(
+        false, Promise.COMMITTED_IS_FOREVER, "%s replaced %s entry %d", host, name, index);
+  }
+}

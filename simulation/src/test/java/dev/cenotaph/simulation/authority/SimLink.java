@@ -1,0 +1,80 @@
+package dev.cenotaph.simulation.authority;
+
+import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.RecordReply;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.simulation.world.Address;
+import dev.cenotaph.simulation.world.Network;
+import dev.cenotaph.simulation.world.SimLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+
+/** Stands in for a store process's gRPC connections to the authority. */
+public final class SimLink implements AuthorityLink {
+  private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+  private final Network network;
+  private final SimLoop inbox;
+  private final List<Address<AuthorityProcess>> members;
+  private final List<Consumer<BarrierReply>> streams = new ArrayList<>();
+
+  public SimLink(Network network, SimLoop inbox, Authorities authorities) {
+    this.network = network;
+    this.inbox = inbox;
+    members = authorities.hosts().stream().map(AuthorityHost::address).toList();
+  }
+
+  @Override
+  public int members() {
+    return members.size();
+  }
+
+  @Override
+  public void listen(ObjIntConsumer<BarrierReply> listener) {
+    IntStream.range(0, members()).forEach(i -> streams.add(reply -> listener.accept(reply, i)));
+  }
+
+  @Override
+  public void barrier(int member, BarrierRequest request) {
+    network.send(inbox, members.get(member), to -> to.barrier(request, inbox, streams.get(member)));
+  }
+
+  @Override
+  public CompletionStage<StartReply> start(int member, StartRequest request) {
+    return call(member, to -> to.node().participants().start(request));
+  }
+
+  @Override
+  public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
+    return call(member, to -> to.node().participants().confirm(receipt));
+  }
+
+  @Override
+  public CompletionStage<LogHead> head(int member) {
+    return call(member, to -> to.node().participants().head());
+  }
+
+  @Override
+  public CompletionStage<RecordReply> record(int member, RefusalBatch batch) {
+    return call(
+        member, to -> to.audit().record(batch).thenApply(done -> RecordReply.getDefaultInstance()));
+  }
+
+  private <R> CompletionStage<R> call(
+      int member, Function<AuthorityProcess, CompletionStage<R>> handler) {
+    return network.call(inbox, members.get(member), DEADLINE, handler);
+  }
+}

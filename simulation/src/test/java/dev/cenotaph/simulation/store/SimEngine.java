@@ -1,0 +1,128 @@
+package dev.cenotaph.simulation.store;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.simulation.world.World;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Stands in for an engine and its journal. Applied writes reach the data folder only at a
+ * checkpoint, and sweeps at a commit.
+ */
+public final class SimEngine implements Engine, Verifier {
+  /** Each row of this subject counts as thousands, so that sweeping it takes many passes. */
+  public static final String HUGE_SUBJECT = "huge";
+
+  private static final int HUGE_ROW = 10_000;
+
+  private final World world;
+  private final StoreDisks disks;
+  private final Ailments ailments;
+  private final ListMultimap<String, Row> rows = ArrayListMultimap.create();
+  private final Set<Row> sweptSinceCommit = new HashSet<>();
+  private int applied;
+  private long changes;
+
+  SimEngine(World world, StoreDisks disks, Ailments ailments) {
+    this.world = world;
+    this.disks = disks;
+    this.ailments = ailments;
+    apply(disks.data.rows(), disks.data.marker());
+  }
+
+  /** The raw rows, beneath any filter. */
+  public ListMultimap<String, Row> rows() {
+    return rows;
+  }
+
+  /** Rises whenever rows may have appeared, in memory or in the data folder. */
+  public long changes() {
+    return changes;
+  }
+
+  int applied() {
+    return applied;
+  }
+
+  void apply(List<Row> writes, int through) {
+    writes.forEach(row -> rows.put(row.subject(), row));
+    applied = through;
+    changes++;
+  }
+
+  DataFolder snapshot() {
+    return new DataFolder(List.copyOf(rows.values()), applied, progress());
+  }
+
+  void checkpoint() {
+    disks.data = snapshot();
+    changes++;
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    long[] removed = new long[targets.size()];
+    for (int i = 0; i < removed.length; i++) {
+      String subject = targets.get(i).subject();
+      if (ailments.neverSwept.contains(subject) || ailments.sweepFails.contains(subject)) {
+        world.count("state: sweep fails");
+        throw new IOException("Bad sector");
+      }
+      for (Row row : ailments.sweeperLies ? List.<Row>of() : find(targets.get(i))) {
+        if (removed[i] >= limit) {
+          world.count("state: huge subject needs another pass");
+          break;
+        }
+        world.note("row swept", row);
+        rows.remove(subject, row);
+        sweptSinceCommit.add(row);
+        removed[i] += subject.equals(HUGE_SUBJECT) ? HUGE_ROW : 1;
+      }
+    }
+    return removed;
+  }
+
+  @Override
+  public void commit(Positions progress) throws IOException {
+    failIfFlaky();
+    DataFolder data = disks.data;
+    List<Row> left = data.rows().stream().filter(row -> !sweptSinceCommit.contains(row)).toList();
+    disks.data = new DataFolder(left, data.marker(), progress);
+    sweptSinceCommit.clear();
+  }
+
+  @Override
+  public Positions progress() {
+    return disks.data.progress();
+  }
+
+  @Override
+  public long[] count(List<Target> targets) throws IOException {
+    failIfFlaky();
+    long[] counts = targets.stream().mapToLong(target -> find(target).size()).toArray();
+    if (LongStream.of(counts).sum() > 0) {
+      world.count("state: verifier finds rows");
+    }
+    return counts;
+  }
+
+  private List<Row> find(Target target) {
+    return rows.get(target.subject()).stream()
+        .filter(row -> row.generation() <= target.throughGeneration())
+        .toList();
+  }
+
+  private void failIfFlaky() throws IOException {
+    if (ailments.flaky && world.chance(0.5)) {
+      throw new IOException("Input/output error");
+    }
+  }
+}

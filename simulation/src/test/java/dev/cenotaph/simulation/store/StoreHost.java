@@ -1,0 +1,177 @@
+package dev.cenotaph.simulation.store;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.Settings;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.simulation.authority.Authorities;
+import dev.cenotaph.simulation.world.Address;
+import dev.cenotaph.simulation.world.Host;
+import dev.cenotaph.simulation.world.SimDisk;
+import dev.cenotaph.simulation.world.SimProcess;
+import dev.cenotaph.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The machine of one shard of a store. */
+public final class StoreHost extends Host {
+  private final Authorities authorities;
+
+  private final Settings settings;
+  private final StoreHost primary;
+  private final Ailments ailments = new Ailments();
+  private final List<DataFolder> backups = new ArrayList<>();
+  private final List<StoreDisks> images = new ArrayList<>();
+  private final List<StoreProcess> abandoned = new ArrayList<>();
+  private StoreDisks disks = new StoreDisks();
+  private DataFolder original = DataFolder.EMPTY;
+  private Identity identity;
+  private Duration longestLease = Duration.ZERO;
+  private StoreProcess program;
+  private long rewoundAt = -1;
+
+  /** {@code primary} is null unless this is a replica. */
+  public StoreHost(
+      World world,
+      Authorities authorities,
+      Identity identity,
+      Settings settings,
+      StoreHost primary) {
+    super(world, identity.node());
+    this.authorities = authorities;
+    this.identity = identity;
+    this.settings = settings;
+    this.primary = primary;
+    world.always(() -> program.noteCondition());
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public String store() {
+    return identity.store().name();
+  }
+
+  public StoreHost primary() {
+    return primary;
+  }
+
+  public Ailments ailments() {
+    return ailments;
+  }
+
+  public StoreDisks disks() {
+    return disks;
+  }
+
+  public StoreProcess program() {
+    return program;
+  }
+
+  public Address<StoreProcess> address() {
+    return new Address<>(name(), () -> program);
+  }
+
+  /** Processes, alive or not, whose place was taken by a copy of this machine. */
+  public List<StoreProcess> abandoned() {
+    return abandoned;
+  }
+
+  /**
+   * When the data last became older than what this node may have confirmed: -1 if it never did, and
+   * the end of time while a duplicate can still confirm.
+   */
+  public long rewoundAt() {
+    for (StoreProcess twin : abandoned) {
+      if (twin.inbox().process().alive()) {
+        return Long.MAX_VALUE;
+      }
+    }
+    return rewoundAt;
+  }
+
+  /** Gives a store rows from before it joined. Only before its first start. */
+  public void preload(List<Row> rows) {
+    original = new DataFolder(rows, 0, Positions.NONE);
+    disks.data = original;
+  }
+
+  /** Takes a backup if the node runs, and keeps an image of its disks. */
+  public void backUp() {
+    if (process().alive()) {
+      backups.add(program.engine().snapshot());
+    }
+    images.add(disks.afterCrash(world));
+  }
+
+  public void restoreBackup(Duration downtime) {
+    rewind(downtime);
+    disks.data = backups.isEmpty() ? original : world.pick(backups);
+  }
+
+  /** Brings back an earlier data folder and copy of the fences. The log and spool live apart. */
+  public void restoreOldDisk(Duration downtime) {
+    rewind(downtime);
+    StoreDisks old = images.isEmpty() ? disks : world.pick(images);
+    disks.data = old.data;
+    disks.fences = old.fences.afterCrash(world);
+  }
+
+  public void wipe(Duration downtime) {
+    rewind(downtime);
+    disks.data = original;
+    disks.fences = new SimDisk();
+  }
+
+  /** Starts a copy of the machine under the same name, and leaves the present process running. */
+  public void duplicate() {
+    if (process().alive()) {
+      abandoned.add(program);
+      // Until its lease ends, a process may not know that the other has deposed it.
+      process().onDeath(() -> rewoundAt = world.now() + 2 * longestLease.toNanos());
+      losePower();
+      replaceProcess();
+    }
+  }
+
+  /** Takes effect at the next start. */
+  public void setLease(Lease lease) {
+    identity = new Identity(identity.clusterId(), identity.store().with(lease), identity.shard());
+  }
+
+  /** Whether a process may have served at this time, on a lease, after its duplicate took over. */
+  public boolean mayServeDeposed(long time) {
+    return !longestLease.isZero() && !abandoned.isEmpty() && time < rewoundAt();
+  }
+
+  Authorities authorities() {
+    return authorities;
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  private void rewind(Duration downtime) {
+    crash(downtime);
+    rewoundAt = Math.max(rewoundAt, world.now());
+  }
+
+  @Override
+  protected void boot(SimProcess fresh) {
+    Lease lease = identity.store().lease();
+    world.count(
+        "cluster: store starts with " + (lease == null ? "no lease" : "lease " + lease.use()));
+    if (lease != null && lease.length().compareTo(longestLease) > 0) {
+      longestLease = lease.length();
+    }
+    program = new StoreProcess(world, this, fresh);
+  }
+
+  @Override
+  protected void losePower() {
+    disks = disks.afterCrash(world);
+  }
+}

@@ -1,0 +1,6 @@
+package dev.cenotaph.simulation.world;
+
+/** Something in a process that takes messages. */
+public interface Endpoint {
+  SimLoop inbox();
+}

@@ -1,0 +1,133 @@
+package dev.cenotaph.simulation.world;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.participant.GateClosedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Loses, delays, doubles and reorders messages. A request may reach a process that started after it
+ * was sent. A reply reaches only the process that asked.
+ */
+public final class Network {
+  /** No answer, or a refusal that asks the caller to try again. */
+  public static final class Unanswered extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public Unanswered(String why) {
+      super(why, null, false, false);
+    }
+  }
+
+  private record Link(String from, String to) {}
+
+  private static final List<Class<?>> EXPECTED_FAILURES =
+      List.of(
+          Unanswered.class,
+          UnavailableException.class,
+          ConflictException.class,
+          GateClosedException.class);
+
+  private final World world;
+  private final Multiset<Link> cuts = HashMultiset.create();
+
+  Network(World world) {
+    this.world = world;
+  }
+
+  /** Drops what one host sends to another, but not the other way, for a time. */
+  public void cut(String from, String to, Duration time) {
+    Link link = new Link(from, to);
+    cuts.add(link);
+    world.after(time, () -> cuts.remove(link));
+  }
+
+  public void heal() {
+    cuts.clear();
+  }
+
+  public <T extends Endpoint> void send(SimLoop from, Address<T> to, Consumer<T> message) {
+    carry(
+        from,
+        to.host(),
+        () -> {
+          T listener = to.listener().get();
+          if (listener != null) {
+            listener.inbox().arrive(() -> message.accept(listener));
+          }
+        });
+  }
+
+  public void reply(SimLoop from, SimLoop to, Runnable message) {
+    carry(from, to.process().host(), () -> to.arrive(message));
+  }
+
+  /** A request and its answer, which completes on the caller's loop. */
+  public <T extends Endpoint, R> CompletableFuture<R> call(
+      SimLoop from, Address<T> to, Duration deadline, Function<T, CompletionStage<R>> handler) {
+    CompletableFuture<R> answer = withDeadline(from, deadline);
+    send(
+        from,
+        to,
+        server ->
+            handler
+                .apply(server)
+                .whenComplete(
+                    (result, error) -> {
+                      checkExpected(error);
+                      reply(server.inbox(), from, () -> settle(answer, result, error));
+                    }));
+    return answer;
+  }
+
+  /** A future that fails unless it is completed in time. */
+  public static <R> CompletableFuture<R> withDeadline(SimLoop loop, Duration deadline) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    loop.schedule(deadline, () -> answer.completeExceptionally(new Unanswered("Timed out")));
+    return answer;
+  }
+
+  private static <R> void settle(CompletableFuture<R> answer, R result, Throwable error) {
+    if (error == null) {
+      answer.complete(result);
+    } else {
+      answer.completeExceptionally(error);
+    }
+  }
+
+  private void checkExpected(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause != null && !EXPECTED_FAILURES.contains(cause.getClass())) {
+      world.fail(Promise.NO_CRASH, "A call failed with " + cause, cause);
+    }
+  }
+
+  private void carry(SimLoop from, String to, Runnable arrival) {
+    Weather weather = world.weather();
+    if (!cuts.isEmpty() && cuts.contains(new Link(from.process().host(), to))) {
+      return;
+    }
+    if (world.chance(weather.loss())) {
+      world.count("fault: message lost");
+      return;
+    }
+    if (world.chance(weather.doubling())) {
+      world.count("fault: message doubled");
+      world.after(world.between(0.1, 4000), arrival);
+    }
+    if (world.chance(weather.lateness())) {
+      world.count("fault: message late");
+      world.after(world.between(5, 4000), arrival);
+    } else {
+      world.at(world.now() + world.random().nextInt(50_000, 1_500_000), arrival);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.cenotaph.simulation.world;
+
+/** The named invariants. A run ends at the first that breaks. */
+public enum Promise {
+  /** No store accepts a tombstone's generation, or one older than any that a client was told. */
+  NO_WRITE_AFTER_ERASURE,
+  /** No read shows a generation older than any that a client was told before the read was sent. */
+  NO_READ_AFTER_ERASURE,
+  /** A store that has confirmed holds none of the rows, in memory or on disk. */
+  COMPLETE_MEANS_ZERO,
+  /** A process that holds a complete erasure's rows, as after a restore, serves nothing. */
+  RESTORED_SERVES_NOTHING,
+  /** An erasure lists every store that it must, and waits for none that has confirmed. */
+  PARTIAL_NAMES_THE_PENDING,
+  /** A refusal is durable before it is answered, and ends up in the audit log once, unchanged. */
+  REFUSAL_IS_AUDITED,
+  REFUSED_WRITE_LEAVES_NOTHING,
+  /** A live subject's write at the right generation is never called erased, stale or future. */
+  BYSTANDERS_WRITE,
+  /** An accepted write stays until its generation is erased. */
+  NO_WRITE_IS_LOST,
+  /** A generation rises only if an operator asked for that very step, and the intent is saved. */
+  ONLY_WHAT_WAS_ASKED,
+  /** Neither a generation nor an erasure's id that was told is ever taken back. */
+  TOMBSTONE_IS_NEVER_FORGOTTEN,
+  /** No two authority members commit different entries at one index. */
+  COMMITTED_IS_FOREVER,
+  /** No store reports divergence, since no fault here makes the authority forget. */
+  NO_FALSE_ALARM,
+  /** No task throws, and no call fails in a way that its contract does not list. */
+  NO_CRASH,
+  /** Once faults heal, erasures complete, spools empty, replicas catch up and all nodes serve. */
+  CONVERGES
+}
