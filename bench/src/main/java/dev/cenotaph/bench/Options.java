@@ -1,6 +1,7 @@
 package dev.cenotaph.bench;
 
 import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.protocol.config.Lease;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the {@code cluster.json} of a running cluster, or null to start a fresh one
  * @param dir where to make the run's folder, or null for the system's temporary folder
  * @param basePort a fresh cluster's first port, or null to find free ones
+ * @param lease what every store of a fresh cluster holds, or null for none
  * @param keep whether to keep the folder of a run that passes
  */
 public record Options(
@@ -17,4 +19,5 @@ public record Options(
     @Nullable Path cluster,
     @Nullable Path dir,
     @Nullable Integer basePort,
+    @Nullable Lease lease,
     boolean keep) {}

@@ -94,6 +94,9 @@ final class Site {
   private ClusterFile layOut(boolean isolates) throws IOException {
     Workload.Topology wanted = options.workload().topology();
     Topology topology = Topology.standard(wanted.authorityNodes(), wanted.shards());
+    if (options.lease() != null) {
+      topology = topology.withLease(options.lease());
+    }
     int basePort = options.basePort() == null ? Ports.findFree(topology) : options.basePort();
     Layout layout =
         Layout.create(

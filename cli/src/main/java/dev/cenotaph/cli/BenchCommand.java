@@ -13,6 +13,7 @@ import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -74,6 +75,19 @@ final class BenchCommand implements Callable<Integer> {
       description = "The fresh cluster's first port (default: any that are free).")
   @Nullable Integer basePort;
 
+  @Option(
+      names = "--ride-through-s",
+      paramLabel = "N",
+      description = "Give every store a lease that rides out N s without the authority.")
+  @Nullable Integer rideThroughS;
+
+  @Option(
+      names = "--lease-s",
+      paramLabel = "N",
+      description =
+          "Have every store rest on a lease of N s at all times, in place of the barrier.")
+  @Nullable Integer leaseS;
+
   @Option(names = "--keep", description = "Keep the run's folder even if the run passes.")
   boolean keep;
 
@@ -97,11 +111,22 @@ final class BenchCommand implements Callable<Integer> {
     if (recheck != null || workload == null) {
       throw new IllegalArgumentException("Give either --workload FILE or --recheck FOLDER");
     }
-    checkArgument(cluster == null || basePort == null, "--base-port is for a fresh cluster");
+    Lease lease = lease();
+    checkArgument(
+        cluster == null || (basePort == null && lease == null),
+        "--base-port, --ride-through-s and --lease-s are for a fresh cluster");
     // The JDK keeps five idle connections to a server, and would open a new one for most look-ups.
     System.setProperty("http.maxConnections", Integer.toString(FinalLookups.SUBJECTS_AT_ONCE));
     Workload toRun = Workload.read(workload).with(seed, durationS, writesPerS);
-    return Bench.run(new Options(toRun, cluster, dir, basePort, keep), Commands::new, log);
+    return Bench.run(new Options(toRun, cluster, dir, basePort, lease, keep), Commands::new, log);
+  }
+
+  private @Nullable Lease lease() {
+    if (rideThroughS != null) {
+      checkArgument(leaseS == null, "Give --ride-through-s or --lease-s, not both");
+      return new Lease(rideThroughS, Lease.Use.OUTAGE);
+    }
+    return leaseS == null ? null : new Lease(leaseS, Lease.Use.ALWAYS);
   }
 
   /** The code behind the operator's own commands. */
