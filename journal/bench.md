@@ -38,11 +38,15 @@ First guess: a thread for each 100,000 writes/s, since drawing and recording a w
 real cluster one thread fell 11.6 s behind at 50,000/s. With 64 clients and 9 nodes there are 576
 streams, most writes leave in a batch of their own, and the caller's thread does gRPC's work for each.
 There is now a thread for each 10,000/s, up to half the cores, and `send_delay_p99_ms` in every report
-shows whether latency came from the bench. It was still 2.3 s at 100,000/s on a machine three times
-oversubscribed, from a backlog built up while the JVM warmed.
+shows whether latency came from the bench.
+
+That was not enough. While every thread wrote to every client, the send delay's p99 was 2.3 s at
+100,000/s and 6.6 s at 200,000/s, and a flight recording showed threads blocked on the clients' stream
+locks. With each thread given its own clients it was 52 ms at 200,000/s, and the process took 20 CPU-s
+a million rather than 27. Each is one run, at load averages of 60 to 97.
 
 Giving all of one wake-up's writes to one client would make large batches and a better score. It would
-also make `writes.clients` meaningless, so writes go round the clients one at a time.
+also make `writes.clients` meaningless, so a thread goes round its clients one write at a time.
 
 | null sink, 1M writes/s | CPU-s a million | send delay p99 | load average |
 |---|---|---|---|

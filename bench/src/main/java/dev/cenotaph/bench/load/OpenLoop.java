@@ -5,7 +5,6 @@ import dev.cenotaph.bench.workload.Workload.WriteBurst;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Sends requests when they are due, from warm-up to the end, however slowly answers come. */
 final class OpenLoop {
@@ -25,15 +24,19 @@ final class OpenLoop {
     void send(long dueUs);
   }
 
+  interface Senders {
+    Sender forThread(int thread, int threads);
+  }
+
   static CompletableFuture<Void> start(
-      Run run, double perS, List<WriteBurst> bursts, Supplier<Sender> senders) {
+      Run run, double perS, List<WriteBurst> bursts, Senders senders) {
     Pace pace = new Pace(perS, bursts, -run.workload.warmupS(), run.workload.durationS());
-    int mostThreads = 1 + Runtime.getRuntime().availableProcessors() / 2;
+    int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     int threads = (int) Math.min(mostThreads, Math.ceil(pace.peakPerS() / REQUESTS_PER_THREAD_S));
     List<CompletableFuture<Void>> loops = new ArrayList<>();
     for (int thread = 0; thread < threads; thread++) {
       int first = thread;
-      Sender sender = senders.get();
+      Sender sender = senders.forThread(thread, threads);
       loops.add(run.tasks.start(() -> loop(run, pace, first, threads, sender)));
     }
     return CompletableFuture.allOf(loops.toArray(CompletableFuture<?>[]::new));

@@ -24,7 +24,10 @@ public final class ReadTraffic implements OpenLoop.Sender {
   /** Completes when the last read has been sent. */
   public static CompletableFuture<Void> start(Run run, Clients clients, Probes probes) {
     return OpenLoop.start(
-        run, run.workload.reads().perS(), List.of(), () -> new ReadTraffic(run, clients, probes));
+        run,
+        run.workload.reads().perS(),
+        List.of(),
+        (thread, threads) -> new ReadTraffic(run, clients, probes));
   }
 
   @Override

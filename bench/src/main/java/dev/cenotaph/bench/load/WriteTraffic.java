@@ -7,8 +7,9 @@ import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.Outcome;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** One thread's share of the clients' writes. Successive writes go to successive clients. */
+/** One thread's share of the clients' writes. It sends to its own clients in turn. */
 public final class WriteTraffic implements OpenLoop.Sender {
   private static final int SEND_DELAY_SAMPLED_EVERY = 64;
 
@@ -19,27 +20,35 @@ public final class WriteTraffic implements OpenLoop.Sender {
   private final Population.Draw draw;
   private final WrittenKeys[] written;
   private final Writer.Ending measure = this::measure;
+  private final int[] clients;
   private long sent;
 
-  private WriteTraffic(Run run, Writer writer) {
+  private WriteTraffic(Run run, Writer writer, int thread, int threads) {
     this.run = run;
     this.writer = writer;
     writes = run.workload.writes();
     random = run.random();
     draw = run.population.new Draw(random);
     written = run.stores.all().mapToObj(store -> new WrittenKeys()).toArray(WrittenKeys[]::new);
-    sent = random.nextInt(writes.clients());
+    // Threads that shared clients would wait for each other's locks inside them.
+    clients =
+        IntStream.iterate(thread % writes.clients(), c -> c < writes.clients(), c -> c + threads)
+            .toArray();
   }
 
   /** Completes when the last write has been sent. */
   public static CompletableFuture<Void> start(Run run, Writer writer) {
     Workload.Writes writes = run.workload.writes();
-    return OpenLoop.start(run, writes.perS(), writes.bursts(), () -> new WriteTraffic(run, writer));
+    return OpenLoop.start(
+        run,
+        writes.perS(),
+        writes.bursts(),
+        (thread, threads) -> new WriteTraffic(run, writer, thread, threads));
   }
 
   @Override
   public void send(long dueUs) {
-    int client = (int) (sent++ % writes.clients());
+    int client = clients[(int) (sent++ % clients.length)];
     int store = run.mix.draw(random);
     if (sent % SEND_DELAY_SAMPLED_EVERY == 0 && run.clock.measured(dueUs)) {
       run.meters.sendDelay.add(run.clock.nowUs() - dueUs);
