@@ -2,9 +2,13 @@ package dev.cenotaph.engines;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +32,7 @@ import java.util.stream.IntStream;
 public final class JournaledEngine implements Engine, Closeable {
   private static final String ROWS = "rows";
   private static final String JOURNAL = "sweeps";
+  private static final String JOURNAL_FAILED = "Cannot write the sweep journal";
   private static final int REDO_ROWS = 10_000;
 
   private final Path folder;
@@ -68,6 +73,11 @@ public final class JournaledEngine implements Engine, Closeable {
     return ResumePoint.read(folder).marker();
   }
 
+  /** The progress of a backup. */
+  public static Positions progressOf(Path backup) throws IOException {
+    return ResumePoint.read(backup).cut().progress();
+  }
+
   /** For applying changes, reading and verifying. Everything else goes through this class. */
   public RowEngine rows() {
     return rows;
@@ -86,13 +96,13 @@ public final class JournaledEngine implements Engine, Closeable {
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
     long[] removed = rows.sweep(targets, limit);
-    orHalt(() -> journal.add(targets));
+    orHalt(JOURNAL_FAILED, () -> journal.add(targets));
     return removed;
   }
 
   @Override
   public void commit(Positions progress) {
-    orHalt(() -> journal.commit(progress));
+    orHalt(JOURNAL_FAILED, () -> journal.commit(progress));
   }
 
   @Override
@@ -127,8 +137,38 @@ public final class JournaledEngine implements Engine, Closeable {
   public synchronized void snapshot(Path backup, LogMarker applied) throws IOException {
     var start = new SweepJournal.Cut(ResumePoint.NONE.cut().nextFile(), journal.progress());
     DurableFiles.createFolder(backup);
+    new PurgeMark(backup).write(new PurgeMark(folder).read());
     rows.snapshot(backup.resolve(ROWS));
     new ResumePoint(applied, start).write(backup);
+  }
+
+  /** Its removals cannot be redone from the journal, so each is flushed. They are rare. */
+  public RowScan rawScan() {
+    RowScan scan = rows.rawScan();
+    return new RowScan() {
+      @Override
+      public Stretch scan(String cursor, int limit) throws IOException {
+        return scan.scan(cursor, limit);
+      }
+
+      @Override
+      public long remove(List<Row> found) throws IOException {
+        long removed = scan.remove(found);
+        orHalt("Cannot flush the engine", () -> Io.run(rows::flush));
+        return removed;
+      }
+    };
+  }
+
+  /**
+   * Rids the folder of the rows that were swept before the last checkpoint. It blocks, alongside
+   * every other call but {@link #close}.
+   *
+   * @param swept what the folder's {@link PurgeMark} is then to say
+   */
+  public void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException {
+    rows.purge(new Purge(marker.offset(), tombstones, throttle));
+    new PurgeMark(folder).write(swept);
   }
 
   /** Closes without a checkpoint. */
@@ -152,11 +192,11 @@ public final class JournaledEngine implements Engine, Closeable {
   }
 
   /** After a failed write or sync, a later commit could cover sweeps that the disk never got. */
-  private static void orHalt(Runnable write) {
+  private static void orHalt(String why, Runnable write) {
     try {
       write.run();
     } catch (UncheckedIOException e) {
-      Fatal.halt("Cannot write the sweep journal", e);
+      Fatal.halt(why, e);
     }
   }
 }

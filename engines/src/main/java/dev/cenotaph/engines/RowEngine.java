@@ -1,6 +1,7 @@
 package dev.cenotaph.engines;
 
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.Closeable;
@@ -44,6 +45,16 @@ public interface RowEngine extends Closeable {
   void snapshot(Path folder) throws IOException;
 
   Verifier verifier();
+
+  /** Its removals are durable only after the next {@link #flush}. */
+  RowScan rawScan();
+
+  /**
+   * Durably rids the engine's files of every row that was removed before the last {@link #flush}
+   * and {@link Purge#isFinal stays removed}. It changes no file that a snapshot may share. One runs
+   * at a time, and it ends before the engine is closed.
+   */
+  void purge(Purge purge) throws IOException;
 
   /** The subject's newest row with this key. */
   Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException;

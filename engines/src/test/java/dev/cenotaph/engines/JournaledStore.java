@@ -2,8 +2,14 @@ package dev.cenotaph.engines;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.Purger;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Verifier;
-import dev.cenotaph.participant.contract.StoreFixture;
+import dev.cenotaph.participant.contract.CustodyFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,14 +18,21 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A data folder and its backup. Closing an engine keeps no promise, so it stands for a crash. */
-final class JournaledStore implements StoreFixture {
+final class JournaledStore implements CustodyFixture {
   private final Path data;
   private final Path backup;
   private final RowEngine.Opener opener;
+  private final Planter planter;
   private JournaledEngine engine;
   private long offset;
 
-  JournaledStore(Path folder, RowEngine.Opener opener) throws IOException {
+  /** Writes a row into a closed engine's folder, with no index entry. */
+  interface Planter {
+    void plant(Path folder, Change.Put row) throws Exception;
+  }
+
+  JournaledStore(Path folder, RowEngine.Opener opener, Planter planter) throws IOException {
+    this.planter = planter;
     data = folder.resolve("data");
     backup = folder.resolve("backup");
     this.opener = opener;
@@ -40,11 +53,55 @@ final class JournaledStore implements StoreFixture {
   public void write(List<Row> rows) throws IOException {
     List<Change> changes = new ArrayList<>();
     for (Row row : rows) {
-      Value value = new Value.InMemory(ByteString.copyFromUtf8("row " + ++offset));
+      Value value =
+          new Value.InMemory(ByteString.copyFromUtf8("row " + ++offset + " " + row.key()));
       changes.add(new Change.Put(offset, row.subject(), row.generation(), row.key(), value));
     }
     engine.rows().apply(changes);
     engine.checkpoint(new LogMarker(1, offset));
+  }
+
+  @Override
+  public Custody custody() {
+    Purger purger =
+        new Purger() {
+          @Override
+          public void purge(Positions swept, Tombstones tombstones, Throttle throttle)
+              throws IOException {
+            engine.checkpoint(new LogMarker(1, offset));
+            engine.purge(swept, tombstones, throttle);
+          }
+
+          @Override
+          public Positions purged() throws IOException {
+            return new PurgeMark(data).read();
+          }
+        };
+    return new Custody(engine.rawScan(), purger, this::backups);
+  }
+
+  /** The times are a store's business. */
+  private List<BackupCatalog.Entry> backups() throws IOException {
+    return hasBackup()
+        ? List.of(
+            new BackupCatalog.Entry(
+                "1", 0, 1, JournaledEngine.progressOf(backup), new PurgeMark(backup).read(), 0))
+        : List.of();
+  }
+
+  @Override
+  public void plantUnindexed(Row row) throws Exception {
+    engine.checkpoint(new LogMarker(1, offset));
+    engine.close();
+    planter.plant(
+        data.resolve("rows"),
+        Rows.put(++offset, row.subject(), row.generation(), row.key(), row.key()));
+    engine = JournaledEngine.open(data, opener);
+  }
+
+  @Override
+  public List<String> filesHolding(String marker) throws IOException {
+    return EngineFiles.holding(data, marker);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Generations;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ final class ModelRun {
   }
 
   void step() throws IOException {
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(22)) {
       case 0, 1 -> erase(pick(SUBJECTS));
       case 2, 3, 4 -> reopen(pick(SUBJECTS));
       case 5 -> store.engine().sweep(targets(pick(SUBJECTS)), 2);
@@ -56,6 +57,7 @@ final class ModelRun {
         replay();
       }
       case 12 -> restore();
+      case 13, 14 -> purge();
       default -> write();
     }
     check(pick(SUBJECTS));
@@ -127,6 +129,11 @@ final class ModelRun {
       all = erasures.get(i).equals(subject) ? all.plus(Positions.of(i + 1L)) : all;
     }
     return all.minus(store.engine().progress());
+  }
+
+  private void purge() throws IOException {
+    store.engine().checkpoint(new LogMarker(1, laggingOffset()));
+    store.engine().purge(store.engine().progress(), Rows.tombstones(generations), Throttle.NONE);
   }
 
   private void restore() throws IOException {

@@ -11,8 +11,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.participant.contract.EngineContract;
-import dev.cenotaph.participant.contract.StoreFixture;
+import dev.cenotaph.participant.contract.CustodyContract;
+import dev.cenotaph.participant.contract.CustodyFixture;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,24 +30,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every built-in engine's tests: the participant's contract, and the rules of RowEngine. */
-public abstract class RowEngineContract extends EngineContract {
+public abstract class RowEngineContract extends CustodyContract {
   private static final int MODEL_STEPS = 150;
 
   protected abstract RowEngine open(Path folder) throws IOException;
+
+  /** Writes a row into a closed engine's folder, where a look-up by subject will not find it. */
+  protected abstract void plant(Path folder, Change.Put row) throws Exception;
 
   /** Whether writing a key again adds a row, rather than replacing one. */
   protected abstract boolean appends();
 
   @Override
-  protected final StoreFixture newStore(Path folder) throws IOException {
-    return new JournaledStore(folder.resolve("contract"), this::open);
+  protected final CustodyFixture newStore(Path folder) throws IOException {
+    return new JournaledStore(folder.resolve("contract"), this::open, this::plant);
   }
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   final void agreesWithAModelThroughCrashesAndRestores(long seed, @TempDir Path folder)
       throws IOException {
-    JournaledStore store = new JournaledStore(folder, this::open);
+    JournaledStore store = new JournaledStore(folder, this::open, this::plant);
     try {
       ModelRun run = new ModelRun(store, appends(), seed);
       for (int i = 0; i < MODEL_STEPS; i++) {
@@ -75,6 +78,13 @@ public abstract class RowEngineContract extends EngineContract {
 
       assertThat(readAll(10, at -> engine.scan(at, 10, SHOW_ALL))).containsExactly(reopened);
     }
+  }
+
+  /** Every rest of a purge is a moment for writes and sweeps, and for a crash. */
+  @Test
+  final void purgeAlongsideWritesAndSweepsLosesNothingWhereverItCrashes(@TempDir Path folder)
+      throws Exception {
+    new PurgeRun(folder, this::open).run();
   }
 
   @Test

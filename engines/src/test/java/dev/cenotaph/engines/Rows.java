@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Short ways for tests to write and read rows. */
 public final class Rows {
@@ -28,6 +30,21 @@ public final class Rows {
 
   public static List<Target> everyRowOf(String subject) {
     return List.of(new Target(subject, Long.MAX_VALUE));
+  }
+
+  /** The tombstones of subjects that have reached these generations. */
+  public static Tombstones tombstones(Map<String, Long> generations) {
+    return new Tombstones() {
+      @Override
+      public long latest(String subject) {
+        return generations.getOrDefault(subject, 0L) / 2 * 2;
+      }
+
+      @Override
+      public long position() {
+        return generations.size();
+      }
+    };
   }
 
   /** The write that a row came from. */

@@ -9,7 +9,8 @@ import java.util.List;
  * filter, and does not depend on the index that the sweeper and the verifier use.
  *
  * <p>A pass starts at the empty cursor. It reports every row that is stored from its start to its
- * end, and it ends however fast rows are added. A row kept in two forms may be reported twice.
+ * end, and it ends however fast rows are added. A row kept in two forms may be reported twice, and
+ * in a huge subject one report may stand for many rows of its generation.
  */
 public interface RowScan {
   /**
@@ -28,7 +29,11 @@ public interface RowScan {
    * @param bookmark a cursor at or before {@code next} that holds no key, and outlasts a restart
    * @param covered an estimate, from 0 to 1, of how much of the pass is done
    */
-  record Stretch(List<Row> rows, String next, String bookmark, double covered) {}
+  record Stretch(List<Row> rows, String next, String bookmark, double covered) {
+    public static Stretch last(List<Row> rows) {
+      return new Stretch(rows, "", "", 1);
+    }
+  }
 
   /**
    * Reads about {@code limit} rows. One thread at a time calls, alongside writes, sweeps and

@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
@@ -41,23 +43,27 @@ public final class AppendLogEngine implements RowEngine {
 
   @Override
   public void apply(List<Change> changes) throws IOException {
-    for (Change change : changes) {
-      if (change instanceof Change.Put put) {
-        if (put.offset() > segments.lastOffset()) {
-          segments.append(put);
-        } else {
-          putBack(put);
-        }
-      } else if (change instanceof Change.Delete delete) {
-        delete(delete);
-      }
-    }
-    segments.publish();
+    segments.writing(
+        () -> {
+          for (Change change : changes) {
+            if (change instanceof Change.Put put) {
+              if (put.offset() > segments.lastOffset()) {
+                segments.append(put);
+              } else {
+                putBack(put);
+              }
+            } else if (change instanceof Change.Delete delete) {
+              delete(delete);
+            }
+          }
+          segments.publish();
+          return true;
+        });
   }
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    return sweeper.sweep(targets, limit);
+    return segments.writing(() -> sweeper.sweep(targets, limit));
   }
 
   @Override
@@ -72,11 +78,41 @@ public final class AppendLogEngine implements RowEngine {
 
   @Override
   public Verifier verifier() {
-    return new LogVerifier(segments);
+    return targets -> segments.reading(() -> new LogVerifier(segments).count(targets));
+  }
+
+  @Override
+  public RowScan rawScan() {
+    return new LogScan(segments);
+  }
+
+  @Override
+  public void purge(Purge purge) throws IOException {
+    new LogPurger(segments, sweeper, purge).run();
   }
 
   @Override
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+    return segments.reading(() -> find(subject, key, filter));
+  }
+
+  @Override
+  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
+    return segments.reading(() -> pageOf(subject, cursor, limit, filter));
+  }
+
+  @Override
+  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    return segments.reading(() -> pageOfAll(cursor, limit, filter));
+  }
+
+  @Override
+  public void close() throws IOException {
+    segments.close();
+  }
+
+  private Optional<StoredRow> find(String subject, String key, ReadFilter filter)
+      throws IOException {
     SubjectRecords records = new SubjectRecords(subject);
     AtomicReference<StoredRow> newest = new AtomicReference<>();
     for (Segment segment : segments.all().reverse()) {
@@ -96,8 +132,8 @@ public final class AppendLogEngine implements RowEngine {
     return Optional.ofNullable(newest.get());
   }
 
-  @Override
-  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
+  private Page pageOf(String subject, String cursor, int limit, ReadFilter filter)
+      throws IOException {
     long from = offsetAfter(cursor);
     PageBuilder page = new PageBuilder(limit);
     if (filter.deadThrough(subject) == Long.MAX_VALUE) {
@@ -120,8 +156,7 @@ public final class AppendLogEngine implements RowEngine {
     return new Page(page.rows(), "");
   }
 
-  @Override
-  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+  private Page pageOfAll(String cursor, int limit, ReadFilter filter) throws IOException {
     long from = offsetAfter(cursor);
     PageBuilder page = new PageBuilder(limit);
     int budget = SCAN_RECORDS;
@@ -140,11 +175,6 @@ public final class AppendLogEngine implements RowEngine {
       }
     }
     return new Page(page.rows(), "");
-  }
-
-  @Override
-  public void close() throws IOException {
-    segments.close();
   }
 
   /**

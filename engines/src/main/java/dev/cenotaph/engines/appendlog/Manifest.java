@@ -25,7 +25,8 @@ final class Manifest {
     out.write(FileHeader.MANIFEST.write(ByteBuffer.allocate(FileHeader.BYTES)).array());
     for (Segment.State segment : segments) {
       byte[] removed = segment.removed().toByteArray();
-      out.writeLong(segment.firstOffset());
+      out.writeLong(segment.name().firstOffset());
+      out.writeLong(segment.name().revision());
       out.writeLong(segment.end());
       out.writeInt(removed.length);
       out.write(removed);
@@ -49,11 +50,11 @@ final class Manifest {
     }
     List<Segment.State> segments = new ArrayList<>();
     while (in.position() < end) {
-      long firstOffset = in.getLong();
+      var name = new Segment.Name(in.getLong(), in.getLong());
       long segmentEnd = in.getLong();
       byte[] removed = new byte[in.getInt()];
       in.get(removed);
-      segments.add(new Segment.State(firstOffset, segmentEnd, BitSet.valueOf(removed)));
+      segments.add(new Segment.State(name, segmentEnd, BitSet.valueOf(removed)));
     }
     return segments;
   }

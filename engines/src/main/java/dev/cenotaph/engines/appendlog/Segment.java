@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * A stretch of the log: its records, their index, and one bit for each record that has been
@@ -25,7 +26,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 final class Segment implements Closeable {
   private final Path folder;
-  private final long firstOffset;
+  private final Name name;
   private final SharedFile file;
   private final AtomicLongArray removed;
   private volatile Index index = new MemoryIndex();
@@ -38,28 +39,43 @@ final class Segment implements Closeable {
 
   private long lastOffset;
 
-  /** What the manifest keeps of a segment. */
-  record State(long firstOffset, long end, BitSet removed) {}
+  /** Names a segment's files. Each rewrite has a higher revision. */
+  record Name(long firstOffset, long revision) {
+    String records() {
+      return stem() + ".records";
+    }
 
-  private Segment(Path folder, long firstOffset, SharedFile file, int maxRows) {
+    String index() {
+      return stem() + ".index";
+    }
+
+    private String stem() {
+      return firstOffset + (revision == 0 ? "" : "-" + revision);
+    }
+  }
+
+  /** What the manifest keeps of a segment. */
+  record State(Name name, long end, BitSet removed) {}
+
+  private Segment(Path folder, Name name, SharedFile file, int maxRows) {
     this.folder = folder;
-    this.firstOffset = firstOffset;
+    this.name = name;
     this.file = file;
-    lastOffset = firstOffset - 1;
+    lastOffset = name.firstOffset() - 1;
     removed = new AtomicLongArray(maxRows / Long.SIZE + 1);
   }
 
-  static Segment create(Path folder, long firstOffset, int maxRows) throws IOException {
-    var file = SharedFile.open(folder.resolve(recordsName(firstOffset)), CREATE_NEW, READ, WRITE);
+  static Segment create(Path folder, Name name, int maxRows) throws IOException {
+    var file = SharedFile.open(folder.resolve(name.records()), CREATE_NEW, READ, WRITE);
     file.write(0, FileHeader.RECORDS.write(ByteBuffer.allocate(FileHeader.BYTES)).flip());
-    return new Segment(folder, firstOffset, file, maxRows);
+    return new Segment(folder, name, file, maxRows);
   }
 
   static Segment openSealed(Path folder, State state) throws IOException {
-    var file = SharedFile.open(folder.resolve(recordsName(state.firstOffset())), READ);
+    var file = SharedFile.open(folder.resolve(state.name().records()), READ);
     try {
       Segment segment = restore(folder, state, file, Place.ordinal(state.end()));
-      segment.index = new DiskIndex(folder.resolve(indexName(state.firstOffset())));
+      segment.index = new DiskIndex(folder.resolve(state.name().index()));
       return segment;
     } catch (IOException e) {
       file.close();
@@ -69,7 +85,7 @@ final class Segment implements Closeable {
 
   /** Cuts off whatever followed the last flush, and indexes the rest again. */
   static Segment openLast(Path folder, State state, int maxRows) throws IOException {
-    var file = SharedFile.open(folder.resolve(recordsName(state.firstOffset())), READ, WRITE);
+    var file = SharedFile.open(folder.resolve(state.name().records()), READ, WRITE);
     try {
       Segment segment = restore(folder, state, file, Math.max(maxRows, Place.ordinal(state.end())));
       file.channel().truncate(Place.position(state.end()));
@@ -92,7 +108,7 @@ final class Segment implements Closeable {
     if (file.channel().size() < Place.position(state.end())) {
       throw FileHeader.damaged(file.path());
     }
-    Segment segment = new Segment(folder, state.firstOffset(), file, maxRows);
+    Segment segment = new Segment(folder, state.name(), file, maxRows);
     long[] words = state.removed().toLongArray();
     for (int i = 0; i < words.length; i++) {
       segment.removed.setPlain(i, words[i]);
@@ -101,16 +117,13 @@ final class Segment implements Closeable {
     return segment;
   }
 
-  static String recordsName(long firstOffset) {
-    return firstOffset + ".records";
-  }
-
-  static String indexName(long firstOffset) {
-    return firstOffset + ".index";
+  /** An empty segment that is to take this one's place. */
+  Segment successor(int maxRows) throws IOException {
+    return create(folder, new Name(name.firstOffset(), name.revision() + 1), maxRows);
   }
 
   long firstOffset() {
-    return firstOffset;
+    return name.firstOffset();
   }
 
   /** Known only for the last segment. */
@@ -143,7 +156,7 @@ final class Segment implements Closeable {
 
   /** Syncs the records and moves the index to disk. No append may follow. */
   void seal() throws IOException {
-    Path indexFile = folder.resolve(indexName(firstOffset));
+    Path indexFile = folder.resolve(name.index());
     DiskIndex.write((MemoryIndex) index, indexFile);
     index = new DiskIndex(indexFile);
     sync();
@@ -164,7 +177,7 @@ final class Segment implements Closeable {
 
   /** The place of the first record whose offset is at least this, or else the end. */
   long placeOf(long offset) throws IOException {
-    if (offset <= firstOffset) {
+    if (offset <= firstOffset()) {
       return Place.FIRST;
     }
     long limit = end;
@@ -192,24 +205,35 @@ final class Segment implements Closeable {
     removed.setRelease(ordinal / Long.SIZE, gone ? word | 1L << ordinal : word & ~(1L << ordinal));
   }
 
+  boolean hasRemovals() {
+    return IntStream.range(0, removed.length()).anyMatch(word -> removed.get(word) != 0);
+  }
+
   State state() {
     long upTo = end;
     long[] words = new long[removed.length()];
     for (int i = 0; i < words.length; i++) {
       words[i] = removed.get(i);
     }
-    return new State(firstOffset, upTo, BitSet.valueOf(words).get(0, Place.ordinal(upTo)));
+    return new State(name, upTo, BitSet.valueOf(words).get(0, Place.ordinal(upTo)));
   }
 
   void linkInto(Path other) throws IOException {
-    for (String name : List.of(recordsName(firstOffset), indexName(firstOffset))) {
-      Snapshots.share(folder.resolve(name), other);
+    for (String part : List.of(name.records(), name.index())) {
+      Snapshots.share(folder.resolve(part), other);
     }
   }
 
   /** The copy may run past the end that its manifest gives; opening it cuts that off. */
   void copyInto(Path other) throws IOException {
-    DurableFiles.sync(Files.copy(file.path(), other.resolve(recordsName(firstOffset))));
+    DurableFiles.sync(Files.copy(file.path(), other.resolve(name.records())));
+  }
+
+  /** Closes the segment and deletes its files. */
+  void discard() throws IOException {
+    close();
+    Files.deleteIfExists(folder.resolve(name.records()));
+    Files.deleteIfExists(folder.resolve(name.index()));
   }
 
   @Override

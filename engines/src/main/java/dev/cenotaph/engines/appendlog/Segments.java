@@ -13,12 +13,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * The log's folder: appends to the last segment, seals full ones in the background, and saves the
@@ -31,6 +36,12 @@ final class Segments implements Closeable {
   private final int maxRows;
   private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
   private final ByteBuffer unwritten = ByteBuffer.allocateDirect(2 * Records.MAX_BYTES);
+  private final Lock writer = new ReentrantLock();
+  private final ReadWriteLock readers = new ReentrantReadWriteLock();
+
+  /** Segments that a purge has taken out of the view, and whose files are still there. */
+  private final List<Segment> replaced = new ArrayList<>();
+
   private volatile View view =
       new View(ImmutableList.of(), CompletableFuture.completedFuture(null));
 
@@ -90,7 +101,7 @@ final class Segments implements Closeable {
     if (unwritten.remaining() < Records.MAX_BYTES) {
       publish();
     }
-    if (all().isEmpty() || isFull(last())) {
+    if (all().isEmpty() || isFull(last().next())) {
       roll(put.offset());
     }
     last().append(put, unwritten);
@@ -99,6 +110,57 @@ final class Segments implements Closeable {
   void publish() throws IOException {
     if (unwritten.position() > 0) {
       last().write(unwritten);
+    }
+  }
+
+  /** Runs work that appends or removes, while no purge swaps a segment. */
+  <T> T writing(Io.Call<T> work) throws IOException {
+    return holding(writer, work);
+  }
+
+  /** Runs work that reads, while no purge closes a segment. */
+  <T> T reading(Io.Call<T> work) throws IOException {
+    return holding(readers.readLock(), work);
+  }
+
+  /** Returns the sealed segments, which by then hold every record that had been removed. */
+  List<Segment> sealRemovals() throws IOException {
+    View now =
+        writing(
+            () -> {
+              if (!all().isEmpty() && last().hasRemovals()) {
+                roll(lastOffset() + 1);
+              }
+              return view;
+            });
+    now.awaitSealed();
+    return now.segments().subList(0, Math.max(0, now.segments().size() - 1));
+  }
+
+  /** Puts a sealed copy in place of neighbouring segments, just after running {@code first}. */
+  synchronized void replace(List<Segment> old, Segment copy, Runnable first) throws IOException {
+    writing(
+        () -> {
+          first.run();
+          List<Segment> all = new ArrayList<>(all());
+          all.set(all.indexOf(old.get(0)), copy);
+          all.removeAll(old);
+          view = new View(ImmutableList.copyOf(all), view.sealed());
+          return replaced.addAll(old);
+        });
+  }
+
+  /** Saves a manifest that no longer names the replaced segments, and then deletes them. */
+  synchronized void dropReplaced() throws IOException {
+    if (!replaced.isEmpty()) {
+      save(view);
+      // Readers that start from now on have the new view.
+      holding(readers.writeLock(), () -> true);
+      for (Segment segment : replaced) {
+        segment.discard();
+      }
+      DurableFiles.sync(folder);
+      replaced.clear();
     }
   }
 
@@ -126,6 +188,16 @@ final class Segments implements Closeable {
     sealer.close();
     try (Closer closer = Closer.create()) {
       all().forEach(closer::register);
+      replaced.forEach(closer::register);
+    }
+  }
+
+  private static <T> T holding(Lock lock, Io.Call<T> work) throws IOException {
+    lock.lock();
+    try {
+      return work.call();
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -147,9 +219,9 @@ final class Segments implements Closeable {
     Set<Path> needed = new HashSet<>(Set.of(folder.resolve(Manifest.NAME)));
     for (int i = 0; i < states.size(); i++) {
       Segment.State state = states.get(i);
-      needed.add(folder.resolve(Segment.recordsName(state.firstOffset())));
+      needed.add(folder.resolve(state.name().records()));
       if (i < states.size() - 1) {
-        needed.add(folder.resolve(Segment.indexName(state.firstOffset())));
+        needed.add(folder.resolve(state.name().index()));
         view = view.plus(Segment.openSealed(folder, state), view.sealed());
       } else {
         view = view.plus(Segment.openLast(folder, state, maxRows), view.sealed());
@@ -168,15 +240,16 @@ final class Segments implements Closeable {
     return view.last();
   }
 
-  private boolean isFull(Segment segment) {
-    return Place.ordinal(segment.next()) >= maxRows || Place.position(segment.next()) >= MAX_BYTES;
+  /** Whether a segment that ends at this place takes no more. */
+  boolean isFull(long end) {
+    return Place.ordinal(end) >= maxRows || Place.position(end) >= MAX_BYTES;
   }
 
   /** Waiting for the previous seal keeps at most two segments' indexes in memory. */
   private void roll(long firstOffset) throws IOException {
     publish();
     view.awaitSealed();
-    Segment fresh = Segment.create(folder, firstOffset, maxRows);
+    Segment fresh = Segment.create(folder, new Segment.Name(firstOffset, 0), maxRows);
     CompletableFuture<?> sealed = view.sealed();
     if (!all().isEmpty()) {
       Segment full = last();

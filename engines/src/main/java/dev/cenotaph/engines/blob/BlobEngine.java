@@ -4,11 +4,13 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -64,7 +67,9 @@ public final class BlobEngine implements RowEngine {
       // Much quicker for an absent subject than the verifier's look, which also reports errors.
       if (tree.folderOf(target.subject()).toFile().exists()) {
         removed[i] =
-            folders.bypass(target.subject(), () -> remove(target.subject(), find(target, limit)));
+            folders.bypass(
+                target.subject(),
+                () -> remove(tree.folderOf(target.subject()), find(target, limit)));
       }
     }
     return removed;
@@ -109,6 +114,16 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
+  public RowScan rawScan() {
+    return new BlobScan(tree, folders, this::remove);
+  }
+
+  @Override
+  public void purge(Purge purge) {
+    // A sweep deletes the files themselves.
+  }
+
+  @Override
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
     return reader.get(subject, key, filter);
   }
@@ -129,8 +144,10 @@ public final class BlobEngine implements RowEngine {
   }
 
   private List<BlobName> find(Target target, int limit) throws IOException {
-    return tree.find(
-        target.subject(), name -> name.generation() <= target.throughGeneration(), limit);
+    return BlobTree.find(
+        tree.folderOf(target.subject()),
+        name -> name.generation() <= target.throughGeneration(),
+        limit);
   }
 
   private void writeDraft(Value value) throws IOException {
@@ -164,14 +181,13 @@ public final class BlobEngine implements RowEngine {
   private int delete(Change.Delete delete, NavigableSet<BlobName> names) throws IOException {
     BlobName bound = new BlobName(delete.key(), delete.generation(), delete.offset());
     Collection<BlobName> older = names.subSet(BlobName.before(delete.key()), bound);
-    int removed = remove(delete.subject(), older);
+    int removed = remove(tree.folderOf(delete.subject()), older);
     older.clear();
     return removed;
   }
 
   /** Removes the subject's folder with its last blob, because its name is the subject's id. */
-  private int remove(String subject, Collection<BlobName> names) throws IOException {
-    Path folder = tree.folderOf(subject);
+  private int remove(Path folder, Collection<BlobName> names) throws IOException {
     int removed = unlink(folder, names);
     try {
       Files.deleteIfExists(folder);
@@ -179,7 +195,7 @@ public final class BlobEngine implements RowEngine {
       return removed;
     }
     unsynced.forget(folder);
-    unsynced.add(tree.bucket(BlobTree.bucketOf(subject)));
+    unsynced.add(Objects.requireNonNull(folder.getParent()));
     return removed;
   }
 

@@ -48,7 +48,11 @@ record BlobTree(Path root) {
   }
 
   Path folderOf(String subject) {
-    return bucket(bucketOf(subject)).resolve(BlobName.encode(subject));
+    return folderIn(bucketOf(subject), subject);
+  }
+
+  Path folderIn(int bucket, String subject) {
+    return bucket(bucket).resolve(BlobName.encode(subject));
   }
 
   /** True only if the subject surely has no folder; a failure to look is not absence. */
@@ -69,25 +73,37 @@ record BlobTree(Path root) {
         .toList();
   }
 
-  /** Asks the file system for some of a subject's blobs, in no order. */
-  List<BlobName> find(String subject, Predicate<BlobName> wanted, int limit) throws IOException {
+  /** Asks the file system for some of a folder's blobs, in no order. */
+  static List<BlobName> find(Path folder, Predicate<BlobName> wanted, int limit)
+      throws IOException {
     List<BlobName> found = new ArrayList<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folderOf(subject))) {
-      for (var each = files.iterator(); found.size() < limit && each.hasNext(); ) {
-        BlobName name = BlobName.of(each.next());
-        if (wanted.test(name)) {
-          found.add(name);
-        }
-      }
-    } catch (NoSuchFileException e) {
-      return List.of();
-    } catch (DirectoryIteratorException e) {
-      throw e.getCause();
-    }
+    visit(
+        folder,
+        name -> {
+          if (wanted.test(name)) {
+            found.add(name);
+          }
+          return found.size() < limit;
+        });
     return found;
   }
 
+  /** Shows a folder's blobs to the visitor until it returns false. */
+  static void visit(Path folder, Predicate<BlobName> visitor) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      for (Path file : files) {
+        if (!visitor.test(BlobName.of(file))) {
+          return;
+        }
+      }
+    } catch (NoSuchFileException e) {
+      // A subject with no blobs has no folder.
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    }
+  }
+
   List<BlobName> all(String subject) throws IOException {
-    return find(subject, name -> true, Integer.MAX_VALUE);
+    return find(folderOf(subject), name -> true, Integer.MAX_VALUE);
   }
 }

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
@@ -76,6 +78,16 @@ public final class KeyValueEngine implements RowEngine {
   @Override
   public Verifier verifier() {
     return new KeyValueVerifier(rocks, rows);
+  }
+
+  @Override
+  public RowScan rawScan() {
+    return new KeyValueScan(rocks, rows, batch);
+  }
+
+  @Override
+  public void purge(Purge purge) throws IOException {
+    rocks.purge(purge);
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.cenotaph.engines.kv;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.Purge;
+import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +44,7 @@ public final class Rocks implements AutoCloseable {
     T run() throws RocksDBException, IOException;
   }
 
+  private final Path folder;
   private final List<Family> families;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final Tuning tuning;
@@ -53,6 +56,7 @@ public final class Rocks implements AutoCloseable {
   private boolean closed;
 
   public Rocks(Path folder, List<Family> families) throws IOException {
+    this.folder = folder;
     this.families = families;
     DurableFiles.createFolder(folder);
     loadLibrary(folder);
@@ -123,6 +127,27 @@ public final class Rocks implements AutoCloseable {
           return true;
         });
     DurableFiles.sync(parent);
+  }
+
+  /**
+   * Rewrites every table. Subjects are spread by hash, so a few erasures already touch most files.
+   */
+  public void purge(Purge purge) throws IOException {
+    call(
+        () -> {
+          for (Family family : families) {
+            // A levelled table takes no other compaction meanwhile, so it rests only afterwards.
+            Throttle pace = family.layout() == Layout.BY_SUBJECT ? purge.throttle() : Throttle.NONE;
+            tuning.compactor.rewrite(db, table(family).handle, pace);
+            purge.throttle().rest();
+          }
+          OldFiles old = new OldFiles(db, folder);
+          // The newest manifest still lists the rewrite's inputs. Any flush replaces it.
+          db.delete(handles.get(families.size()), tuning.write, new byte[0]);
+          flush();
+          old.awaitGone(purge);
+          return true;
+        });
   }
 
   /** Waits for calls in progress, and drops what has not been flushed. */

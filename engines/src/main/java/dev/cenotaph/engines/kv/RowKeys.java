@@ -52,6 +52,11 @@ public final class RowKeys {
     return CURSORS.encode(entry);
   }
 
+  /** The bytes of a cursor. */
+  static byte[] entryOf(String cursor) {
+    return CURSORS.decode(cursor);
+  }
+
   /** Where a listing of the keys with this prefix starts or continues. */
   public static byte[] resume(byte[] prefix, String cursor) {
     if (cursor.isEmpty()) {

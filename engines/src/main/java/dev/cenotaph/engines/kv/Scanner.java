@@ -22,6 +22,13 @@ public final class Scanner implements AutoCloseable {
     return arrive();
   }
 
+  /** Goes to the table's last entry, and says if there is one. */
+  public boolean seekLast() throws RocksDBException {
+    prefix = new byte[0];
+    entries.seekToLast();
+    return arrive();
+  }
+
   /** Goes to the next entry, and says if it still has the prefix. */
   public boolean next() throws RocksDBException {
     entries.next();

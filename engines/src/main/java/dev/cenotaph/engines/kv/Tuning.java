@@ -2,6 +2,10 @@ package dev.cenotaph.engines.kv;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -14,7 +18,6 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksObject;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -31,13 +34,16 @@ final class Tuning implements AutoCloseable {
 
   private static final int MEMTABLES = 12;
 
-  private final Deque<RocksObject> owned = new ArrayDeque<>();
+  private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
+  final Compactor compactor = own(new Compactor());
+
   final DBOptions database =
-      own(new DBOptions())
+      own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
+          .setListeners(List.of(compactor))
           .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
@@ -82,19 +88,30 @@ final class Tuning implements AutoCloseable {
     options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setNumLevels(24)
-        .setTargetFileSizeBase(256 * MIB)
+        .setTargetFileSizeBase(64 * MIB)
         .setLevel0FileNumCompactionTrigger(12)
         .setCompactionOptionsUniversal(
             own(new CompactionOptionsUniversal()).setSizeRatio(20).setMinMergeWidth(4));
   }
 
-  private <T extends RocksObject> T own(T object) {
+  /**
+   * Starts a new manifest at every flush and compaction. An old one holds the first and last keys
+   * of files that are gone, and RocksDB has no call that replaces it on demand.
+   */
+  private static DBOptions withFreshManifests() {
+    Properties properties = new Properties();
+    properties.setProperty("max_manifest_file_size", "1");
+    properties.setProperty("max_manifest_space_amp_pct", "0");
+    return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+  }
+
+  private <T extends AbstractNativeReference> T own(T object) {
     owned.push(object);
     return object;
   }
 
   @Override
   public void close() {
-    owned.forEach(RocksObject::close);
+    owned.forEach(AbstractNativeReference::close);
   }
 }

@@ -73,6 +73,13 @@ final class Dispatcher {
     return sweeper.sweep(targets, limit);
   }
 
+  /** Deletes a job, whether or not the index has it. */
+  void remove(Job job) throws RocksDBException {
+    batch.begin();
+    deleteJob(job.row().subject(), job.id());
+    batch.write();
+  }
+
   /** One call to take jobs. */
   record Request(PageBuilder taken, long nowNanos, long endNanos, ReadFilter filter) {}
 

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.kv.Batch;
 import dev.cenotaph.engines.kv.Listing;
@@ -15,6 +16,7 @@ import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.RowKeys;
 import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
@@ -96,6 +98,16 @@ public final class QueueEngine implements JobQueue {
   @Override
   public Verifier verifier() {
     return new QueueVerifier(rocks, tables);
+  }
+
+  @Override
+  public RowScan rawScan() {
+    return new QueueScan(rocks, tables, dispatcher);
+  }
+
+  @Override
+  public void purge(Purge purge) throws IOException {
+    rocks.purge(purge);
   }
 
   @Override

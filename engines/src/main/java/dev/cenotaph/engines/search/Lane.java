@@ -4,6 +4,7 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
@@ -19,6 +20,7 @@ import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
@@ -48,6 +50,7 @@ final class Lane implements Closeable {
   private final Directory directory;
   private final SnapshotDeletionPolicy commits =
       new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
+  private final Expunger expunger = new Expunger(IndexFiles.mergePolicy());
   private final IndexWriter writer;
   private final ReaderManager readers;
   private final ThreadLoop thread = new ThreadLoop("search-lane");
@@ -73,7 +76,7 @@ final class Lane implements Closeable {
             new IndexWriterConfig(analyzer)
                 .setIndexDeletionPolicy(commits)
                 .setCommitOnClose(false)
-                .setMergePolicy(IndexFiles.mergePolicy())
+                .setMergePolicy(expunger)
                 .setMaxFullFlushMergeWaitMillis(0));
     writer.setLiveCommitData(Map.of(FORMAT_KEY, FORMAT).entrySet());
     readers = new ReaderManager(writer);
@@ -129,6 +132,16 @@ final class Lane implements Closeable {
   /** The caller gives the reader back with {@link DirectoryReader#decRef}. */
   DirectoryReader acquire() throws IOException {
     return readers.acquire();
+  }
+
+  /** Deletes one document of an acquired reader, unless a merge has moved it since. */
+  boolean tryDelete(LeafReader segment, int doc) throws IOException {
+    return writer.tryDeleteDocument(segment, doc) >= 0;
+  }
+
+  void purge(Purge purge) throws IOException {
+    expunger.purge(this, writer, purge);
+    DurableFiles.sync(folder);
   }
 
   /** Makes durable what has left the queue. */

@@ -2,11 +2,13 @@ package dev.cenotaph.engines.search;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
@@ -71,6 +73,17 @@ public final class SearchEngine implements TextSearch {
       Arrays.setAll(counts, i -> Math.max(counts[i], documents[i]));
       return counts;
     };
+  }
+
+  @Override
+  public RowScan rawScan() {
+    return new SearchScan(rows.rawScan(), index.rawScan());
+  }
+
+  @Override
+  public void purge(Purge purge) throws IOException {
+    rows.purge(purge);
+    index.purge(purge);
   }
 
   @Override

@@ -5,8 +5,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
 import java.io.IOException;
@@ -96,6 +98,16 @@ final class TextIndex implements Closeable {
       }
     } finally {
       IOUtils.applyToAll(readers, IndexReader::decRef);
+    }
+  }
+
+  RowScan rawScan() {
+    return new TextScan(lanes);
+  }
+
+  void purge(Purge purge) throws IOException {
+    for (Lane lane : lanes) {
+      lane.purge(purge);
     }
   }
 

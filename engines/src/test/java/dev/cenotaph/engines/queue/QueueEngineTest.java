@@ -10,6 +10,8 @@ import com.google.common.base.Ticker;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.Batch;
+import dev.cenotaph.engines.kv.Rocks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +35,19 @@ class QueueEngineTest extends RowEngineContract {
             return nowNanos;
           }
         });
+  }
+
+  @Override
+  protected void plant(Path folder, Change.Put row) throws Exception {
+    try (Rocks rocks = new Rocks(folder, JobTables.FAMILIES);
+        Batch batch = rocks.newBatch()) {
+      var job =
+          new StoredRow(row.offset(), row.subject(), row.generation(), row.key(), row.value(), 0);
+      new Job(job, false).encode(batch);
+      batch.put(JobTables.of(rocks).records(), JobTables.idKey(row.offset()));
+      batch.write();
+      rocks.flush();
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.base.Splitter;
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
@@ -15,6 +16,11 @@ import dev.cenotaph.engines.kv.KeyValueEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +32,16 @@ class SearchEngineTest extends RowEngineContract {
   @Override
   protected RowEngine open(Path folder) throws IOException {
     return new SearchEngine(folder);
+  }
+
+  @Override
+  protected void plant(Path folder, Change.Put row) throws Exception {
+    Document document = Documents.of(row);
+    document.removeField(Documents.SUBJECT);
+    try (Directory lane = FSDirectory.open(folder.resolve("text/0"));
+        IndexWriter writer = new IndexWriter(lane, new IndexWriterConfig())) {
+      writer.addDocument(document);
+    }
   }
 
   @Override

@@ -55,7 +55,7 @@ public abstract class EngineContract {
           "~".repeat(128));
 
   @SuppressWarnings("NullAway.Init") // Set before each test.
-  private StoreFixture store;
+  StoreFixture store;
 
   /**
    * Opens a store with no rows and no progress. Called before each test.
@@ -239,7 +239,7 @@ public abstract class EngineContract {
     }
   }
 
-  private static Target all(String subject) {
+  static Target all(String subject) {
     return new Target(subject, Long.MAX_VALUE);
   }
 
@@ -249,12 +249,12 @@ public abstract class EngineContract {
         .toList();
   }
 
-  private long count(String subject) throws IOException {
+  final long count(String subject) throws IOException {
     return store.verifier().count(List.of(all(subject)))[0];
   }
 
   /** Sweeps as the saga does, until the engine claims that nothing is left. */
-  private long sweep(Target target) throws IOException {
+  final long sweep(Target target) throws IOException {
     long total = 0;
     for (int i = 0; i < MAX_CHUNKS; i++) {
       long removed = store.engine().sweep(List.of(target), CHUNK)[0];

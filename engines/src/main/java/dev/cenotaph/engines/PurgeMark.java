@@ -1,0 +1,29 @@
+package dev.cenotaph.engines;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.PositionSet;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * Says which erasures' bytes a folder is rid of. It lies in that folder, so an older copy brings an
+ * older mark.
+ */
+public record PurgeMark(Path folder) {
+  private static final int VERSION = 1;
+
+  public Positions read() throws IOException {
+    byte[] saved = cell().read();
+    return saved == null ? Positions.NONE : Positions.from(PositionSet.parseFrom(saved));
+  }
+
+  public void write(Positions purged) throws IOException {
+    if (!purged.equals(read())) {
+      cell().write(purged.toMessage().toByteArray());
+    }
+  }
+
+  private RecordCell cell() {
+    return new RecordCell(folder, "purged", VERSION);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.cenotaph.engines.appendlog;
+
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.StoredRow;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Replaces each segment that has removed records by a copy without them, with a new index. The copy
+ * has new file names and the manifest switches to it, so a crash leaves one or the other, and a
+ * backup's links to the old files are not disturbed.
+ */
+final class LogPurger {
+  private static final int SMALL_BYTES = 1 << 20;
+  private static final int RECORDS_PER_REST = 1024;
+
+  private final Segments segments;
+  private final LogSweeper sweeper;
+  private final Purge purge;
+  private final ByteBuffer unwritten = ByteBuffer.allocate(2 * Records.MAX_BYTES);
+
+  LogPurger(Segments segments, LogSweeper sweeper, Purge purge) {
+    this.segments = segments;
+    this.sweeper = sweeper;
+    this.purge = purge;
+  }
+
+  void run() throws IOException {
+    for (Segment segment : segments.sealRemovals()) {
+      if (segment.hasRemovals()) {
+        rewrite(withSmallNeighbours(segment));
+      }
+    }
+    // A purge that failed may have left the files that it had replaced.
+    segments.dropReplaced();
+  }
+
+  /** Each purge cuts the last segment short, and every look-up pays for each segment. */
+  private List<Segment> withSmallNeighbours(Segment segment) {
+    List<Segment> all = segments.all();
+    int last = all.indexOf(segment);
+    int first = last;
+    long size = segment.end();
+    while (first > 0) {
+      long before = all.get(first - 1).end();
+      boolean small = Place.position(before) <= Math.max(SMALL_BYTES, Place.position(size));
+      if (!small || segments.isFull(size + before)) {
+        break;
+      }
+      size += before;
+      first--;
+    }
+    return all.subList(first, last + 1);
+  }
+
+  private void rewrite(List<Segment> sources) throws IOException {
+    int rows = sources.stream().mapToInt(source -> Place.ordinal(source.end())).sum();
+    Segment copy = sources.get(0).successor(rows);
+    List<BitSet> dropped = new ArrayList<>();
+    try {
+      for (Segment source : sources) {
+        dropped.add(copyKept(source, copy));
+      }
+      copy.seal();
+    } catch (IOException | RuntimeException e) {
+      copy.discard();
+      throw e;
+    }
+    segments.replace(
+        sources,
+        copy,
+        () -> {
+          carryRemovals(sources, dropped, copy);
+          sweeper.forget();
+        });
+    segments.dropReplaced();
+  }
+
+  /** Returns the ordinals of the records that it left out. */
+  private BitSet copyKept(Segment source, Segment copy) throws IOException {
+    BitSet dropped = new BitSet();
+    Records records = source.records(Records.DENSE_BYTES);
+    for (long at = Place.FIRST; at < source.end(); at = Place.after(at, records.length())) {
+      StoredRow row = records.moveTo(Place.position(at)).row();
+      if (source.isRemoved(at) && purge.isFinal(row)) {
+        dropped.set(Place.ordinal(at));
+      } else {
+        copy.append(
+            new Change.Put(row.offset(), row.subject(), row.generation(), row.key(), row.value()),
+            unwritten);
+      }
+      if (unwritten.remaining() < Records.MAX_BYTES || Place.ordinal(at) % RECORDS_PER_REST == 0) {
+        copy.write(unwritten);
+        purge.throttle().rest();
+      }
+    }
+    copy.write(unwritten);
+    return dropped;
+  }
+
+  /** Sweeps and deletes went on while the copy was made. */
+  private static void carryRemovals(List<Segment> sources, List<BitSet> dropped, Segment copy) {
+    int shift = 0;
+    for (int i = 0; i < sources.size(); i++) {
+      BitSet removed = sources.get(i).state().removed();
+      removed.or(dropped.get(i));
+      for (int at = removed.nextSetBit(0); at >= 0; at = removed.nextSetBit(at + 1)) {
+        if (dropped.get(i).get(at)) {
+          shift--;
+        } else {
+          copy.setRemoved(Place.of(at + shift, 0), true);
+        }
+      }
+      shift += Place.ordinal(sources.get(i).end());
+    }
+  }
+}

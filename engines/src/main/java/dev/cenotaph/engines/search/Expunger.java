@@ -1,0 +1,86 @@
+package dev.cenotaph.engines.search;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.cenotaph.engines.Purge;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.index.FilterMergePolicy;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfos;
+
+/**
+ * Rewrites, one at a time, the segments that held deleted documents when a purge began.
+ *
+ * <p>Lucene numbers a merge's segment before it reads the sources, so a segment numbered after the
+ * purge began has nothing that was deleted before. An older one may, even if it appears later.
+ */
+final class Expunger extends FilterMergePolicy {
+  private volatile long firstCleanNumber;
+
+  Expunger(MergePolicy ordinary) {
+    super(ordinary);
+  }
+
+  /** The writer must have this as its merge policy. */
+  void purge(Lane lane, IndexWriter writer, Purge purge) throws IOException {
+    SegmentInfos saved = save(lane, writer);
+    firstCleanNumber = saved.counter;
+    while (true) {
+      long dirty = saved.asList().stream().filter(s -> isOld(s) && s.hasDeletions()).count();
+      if (dirty == 0 && !hasOldFilesBesides(saved, writer)) {
+        return;
+      }
+      for (int i = 0; i < dirty; i++) {
+        writer.forceMergeDeletes(true);
+        purge.throttle().rest();
+      }
+      purge.pause();
+      saved = save(lane, writer);
+    }
+  }
+
+  @Override
+  public MergeSpecification findForcedDeletesMerges(SegmentInfos segments, MergeContext context)
+      throws IOException {
+    MergeSpecification merges = new MergeSpecification();
+    for (SegmentCommitInfo segment : segments) {
+      if (isOld(segment)
+          && !context.getMergingSegments().contains(segment)
+          && context.numDeletesToMerge(segment) > 0) {
+        merges.add(new OneMerge(List.of(segment)));
+        break;
+      }
+    }
+    return merges;
+  }
+
+  /** Moves the lane's reader and its commit on, since both keep files alive. */
+  private static SegmentInfos save(Lane lane, IndexWriter writer) throws IOException {
+    lane.catchUp().join();
+    writer.commit();
+    writer.deleteUnusedFiles();
+    return SegmentInfos.readLatestCommit(writer.getDirectory());
+  }
+
+  private boolean hasOldFilesBesides(SegmentInfos saved, IndexWriter writer) throws IOException {
+    Set<String> live = saved.asList().stream().map(segment -> segment.info.name).collect(toSet());
+    return Arrays.stream(writer.getDirectory().listAll())
+        .filter(IndexFileNames.CODEC_FILE_PATTERN.asMatchPredicate())
+        .map(IndexFileNames::parseSegmentName)
+        .anyMatch(name -> isOld(name) && !live.contains(name));
+  }
+
+  private boolean isOld(SegmentCommitInfo segment) {
+    return isOld(segment.info.name);
+  }
+
+  private boolean isOld(String segmentName) {
+    return Long.parseLong(segmentName.substring(1), Character.MAX_RADIX) < firstCleanNumber;
+  }
+}
