@@ -166,6 +166,18 @@ class GateTest extends Scenario {
   }
 
   @Test
+  void aRewrittenLogOfTheSameLengthIsToldByItsHash() {
+    authority.fence("gone");
+    pass(1000);
+    authority.log = new FenceLog(new FolderDisk(folder.resolve("b")), "test");
+    authority.fence("other");
+
+    pass(2000);
+
+    assertThat(node.condition()).isEqualTo(Condition.DIVERGED);
+  }
+
+  @Test
   void anAuthorityThatRewroteItsLogIsNotBelieved() {
     authority.fence("gone");
     pass(1000);

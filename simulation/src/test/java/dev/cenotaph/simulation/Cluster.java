@@ -74,7 +74,7 @@ public final class Cluster {
     double share = world.pick(List.of(0.0, 0.67));
     return () ->
         world.chance(share)
-            ? new Lease(world.random().nextInt(1, 3), world.pick(List.of(Lease.Use.values())))
+            ? new Lease(world.random().nextInt(1, 4), world.pick(List.of(Lease.Use.values())))
             : null;
   }
 

@@ -36,7 +36,9 @@ final class Faults {
           new Fault("power cut armed for the next sync", this::doomSync),
           new Fault("process pauses", this::pauseProcess),
           new Fault("one loop pauses", this::pauseLoop),
-          new Fault("followers stop applying", this::holdBackFollowers),
+          new Fault("followers stop applying", () -> ambushes().holdBackFollowers()),
+          new Fault("stale majority is offered", () -> ambushes().offerStaleMajority()),
+          new Fault("authority restarts behind a cut", () -> ambushes().restartBehindAStoresBack()),
           new Fault("one-way cut", this::cutOneWay),
           new Fault("partition", this::partition),
           new Fault("old authority disk", () -> forget(false)),
@@ -44,6 +46,7 @@ final class Faults {
           new Fault("store restored from a backup", () -> rewind(StoreHost::restoreBackup)),
           new Fault("old store disk", () -> rewind(StoreHost::restoreOldDisk)),
           new Fault("empty store disk", () -> rewind(StoreHost::wipe)),
+          new Fault("sweeps are late after a restore", () -> ambushes().delaySweepsAfterARestore()),
           new Fault("duplicate store process", () -> duplicate(store())),
           new Fault("store restarts with another lease", this::changeLease),
           new Fault("store joins", this::join),
@@ -105,6 +108,10 @@ final class Faults {
         });
   }
 
+  private Ambushes ambushes() {
+    return new Ambushes(world, cluster);
+  }
+
   private Duration spell() {
     return world.between(30, 5000);
   }
@@ -150,17 +157,6 @@ final class Faults {
     return loop;
   }
 
-  /** Entries commit, and reach stores through the leader, long before a majority applies them. */
-  private Object holdBackFollowers() {
-    Duration time = spell();
-    cluster.authorities().hosts().stream()
-        .filter(host -> !host.program().leads())
-        .flatMap(host -> host.process().loops().stream())
-        .filter(loop -> loop.toString().endsWith("/fence-apply"))
-        .forEach(loop -> loop.pause(time));
-    return time;
-  }
-
   private Object cutOneWay() {
     Host host = world.pick(cluster.hosts());
     boolean deaf = world.chance(0.5);
@@ -179,8 +175,7 @@ final class Faults {
     for (Host inside : side) {
       for (Host outside : cluster.hosts()) {
         if (!side.contains(outside)) {
-          world.network().cut(inside.name(), outside.name(), time);
-          world.network().cut(outside.name(), inside.name(), time);
+          world.network().separate(inside.name(), outside.name(), time);
         }
       }
     }

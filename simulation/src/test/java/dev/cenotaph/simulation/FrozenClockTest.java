@@ -55,8 +55,7 @@ class FrozenClockTest {
     StoreHost node = run.cluster().owners(SUBJECT).get(0);
     Duration cutOff = Duration.ofSeconds(8);
     for (Host member : run.cluster().authorities().hosts()) {
-      world.network().cut(node.name(), member.name(), cutOff);
-      world.network().cut(member.name(), node.name(), cutOff);
+      world.network().separate(node.name(), member.name(), cutOff);
     }
     world.after(Duration.ofSeconds(1), () -> node.process().setClockRate(clockRate));
     world.after(cutOff, () -> node.process().setClockRate(1));

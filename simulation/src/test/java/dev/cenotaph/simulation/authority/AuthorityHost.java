@@ -53,7 +53,9 @@ public final class AuthorityHost extends Host {
 
   /** Whether it has lost data, and has not yet got it back from the others. */
   boolean forgetful() {
-    forgetful &= !(process().alive() && program.caughtUp());
+    // The disks are looked at too, so that a gate that opens early cannot excuse itself.
+    boolean restored = all.fences().isCurrent(disks.fences) && all.audit().isCurrent(disks.audit);
+    forgetful &= !(restored && process().alive() && program.caughtUp());
     return forgetful;
   }
 

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
@@ -17,6 +18,7 @@ import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.SimProcess;
+import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,7 +44,7 @@ public final class AuthorityProcess implements Endpoint {
     network = all.fences().world().network();
     inbox = process.loop("network");
     SimLoop reads = process.loop("reads");
-    Fences fences = new Fences(all.map().id());
+    Fences fences = new Fences(all.fences().world(), all.map().id());
     fenceGroup = new RaftMember(all.fences(), process, disks.fences(), fences::apply);
     List<Peer> peers =
         all.hosts().stream()
@@ -82,6 +84,10 @@ public final class AuthorityProcess implements Endpoint {
     return fenceGroup.leads();
   }
 
+  public void holdBackApplying(Duration time) {
+    fenceGroup.applyLoop().pause(time);
+  }
+
   boolean caughtUp() {
     return fenceGroup.caughtUp() && auditGroup.caughtUp();
   }
@@ -102,14 +108,24 @@ public final class AuthorityProcess implements Endpoint {
 
   /** Every start rebuilds the state from the Raft log. */
   private static final class Fences implements StateSource {
-    private final FenceState state;
+    private final World world;
+    private final FenceLog log;
+    private final Table table = new MemoryTable();
     private final List<Runnable> watchers = new ArrayList<>();
 
-    Fences(String clusterId) {
-      state = new FenceState(new FenceLog(new SimDisk(), clusterId), new MemoryTable());
+    private FenceState state;
+
+    Fences(World world, String clusterId) {
+      this.world = world;
+      log = new FenceLog(new SimDisk(), clusterId);
+      state = new FenceState(log, table);
     }
 
     ByteString apply(ByteString command) {
+      if (world.chance(0.05)) {
+        // Whatever a snapshot's summary leaves out is lost here, on one member only.
+        state = new FenceState(log, table, state.summary());
+      }
       ByteString answer = state.apply(command);
       watchers.forEach(Runnable::run);
       return answer;

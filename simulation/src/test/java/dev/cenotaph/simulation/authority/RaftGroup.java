@@ -56,6 +56,12 @@ public final class RaftGroup {
     return members.get(host);
   }
 
+  /** Whether a disk durably holds every entry committed so far. */
+  boolean isCurrent(RaftDisk disk) {
+    int last = committed.size() - 1;
+    return last < 0 || (last < disk.synced && disk.log.get(last).equals(committed.get(last)));
+  }
+
   void listen(String host, RaftMember member) {
     running.put(host, member);
   }

@@ -39,6 +39,7 @@ final class RaftMember implements Group, Endpoint {
   private final RaftDisk disk;
   private final UnaryOperator<ByteString> machine;
   private final SimLoop loop;
+  private final SimLoop applyLoop;
   private final StartupGate gate;
   private final Raft raft;
   private final long bootId;
@@ -59,11 +60,15 @@ final class RaftMember implements Group, Endpoint {
     bootId = world.nextId();
     lastAtStart = disk.last();
     loop = process.loop(group.name() + "-raft");
-    SimLoop applyLoop = process.loop(group.name() + "-apply");
+    applyLoop = process.loop(group.name() + "-apply");
     gate = new StartupGate(Set.copyOf(group.others(name)));
     raft = new Raft(group, disk, gate, loop, () -> applyLoop.execute(this::applyNext));
     group.listen(name, this);
     loop.every(TICK, this::tick);
+  }
+
+  SimLoop applyLoop() {
+    return applyLoop;
   }
 
   Raft raft() {

@@ -50,6 +50,11 @@ public final class Network {
     world.after(time, () -> cuts.remove(link));
   }
 
+  public void separate(String one, String other, Duration time) {
+    cut(one, other, time);
+    cut(other, one, time);
+  }
+
   public void heal() {
     cuts.clear();
   }
