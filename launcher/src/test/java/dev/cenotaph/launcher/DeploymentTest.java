@@ -1,0 +1,159 @@
+package dev.cenotaph.launcher;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.NodeConfig;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The files that init writes. Nothing is started, so the addresses are never called. */
+class DeploymentTest {
+  private static final String TOPOLOGY =
+      """
+      {"stores": [{"name": "ledger", "kind": "key-value"}], "shards": {"ledger": 2},
+       "hosts": [{"address": "a.example", "nodes": ["authority-0", "ledger"], "log_dir": "/log"},
+                 {"address": "192.0.2.1", "nodes": ["authority-1"]},
+                 {"address": "2001:db8::1", "nodes": ["authority-2"]}]}""";
+
+  @TempDir Path dir;
+
+  @Test
+  void aBundleHoldsOnlyItsOwnNodesSecrets() throws IOException {
+    init(TOPOLOGY, false);
+    KeysFile keys = Json.read(KeysFile.in(dir), KeysFile.class);
+    StringBuilder bundle = new StringBuilder();
+    try (Stream<Path> files = Files.walk(dir.resolve("hosts/192.0.2.1"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.getPosixFilePermissions(file))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        bundle.append(Files.readString(file));
+      }
+    }
+    ClusterFile.Tokens tokens = Layout.readClusterFile(dir).tokens();
+    assertThat(bundle)
+        .containsOnlyOnce("BEGIN PRIVATE KEY")
+        .doesNotContain(keys.ca().keyPem().lines().toList().get(1))
+        .doesNotContain(tokens.operator(), tokens.auditor(), tokens.writer());
+    assertThat(keys.nodeTokens().values().stream().filter(bundle.toString()::contains))
+        .containsExactly(keys.nodeTokens().get("authority-1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.example, ledger-1, a.example, https://a.example:7406",
+    "192.0.2.1, authority-1, 192.0.2.1, https://192.0.2.1:7400",
+    "2001:db8::1, authority-2, 2001:db8:0:0:0:0:0:1, https://[2001:db8::1]:7400"
+  })
+  void aCertificateNamesItsNodeAndHost(String host, String node, String named, String http)
+      throws Exception {
+    init(TOPOLOGY, false);
+    NodeConfig config = config(host, node);
+    X509Certificate certificate = parse(config.tls().certificatePem());
+    certificate.verify(parse(Layout.readClusterFile(dir).caPem()).getPublicKey());
+    assertThat(certificate.getSubjectX500Principal().getName()).isEqualTo("CN=" + node);
+    assertThat(certificate.getSubjectAlternativeNames().stream().map(name -> "" + name.get(1)))
+        .containsExactly(named);
+    assertThat(config.self().http()).isEqualTo(http);
+  }
+
+  @Test
+  void addingAStoreLeavesTheRestAsItWas() throws IOException {
+    init(TOPOLOGY, false);
+    ClusterFile before = Layout.readClusterFile(dir);
+    NodeConfig ledger = config("a.example", "ledger-0");
+    init(
+        TOPOLOGY
+            .replace("\"stores\": [", "\"stores\": [{\"name\": \"first\", \"kind\": \"blob\"}, ")
+            .replace("\"authority-0\",", "\"authority-0\", \"first\","),
+        false);
+
+    ClusterFile after = Layout.readClusterFile(dir);
+    assertThat(after.nodes()).containsAll(before.nodes());
+    assertThat(after.map().node("first-0").http()).isEqualTo("https://a.example:7408");
+    assertThat(after)
+        .usingRecursiveComparison()
+        .ignoringFields("nodes", "stores")
+        .isEqualTo(before);
+    assertThat(config("a.example", "ledger-0").token()).isEqualTo(ledger.token());
+    assertThat(ledger.folders().log()).isEqualTo("/log/nodes/ledger-0/log");
+  }
+
+  @Test
+  void newKeysShutOutTheOldOnesButKeepTheCluster() throws IOException {
+    init(TOPOLOGY, false);
+    NodeConfig before = config("a.example", "ledger-0");
+    Files.delete(KeysFile.in(dir));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> init(TOPOLOGY, false))
+        .withMessageContaining("--new-keys");
+    init(TOPOLOGY, true);
+
+    NodeConfig after = config("a.example", "ledger-0");
+    assertThat(after.cluster()).isEqualTo(before.cluster());
+    assertThat(after.tls().caPem()).isNotEqualTo(before.tls().caPem());
+    assertThat(after.token()).isNotEqualTo(before.token());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"ledger\"] | \"ledger-0\"] | ledger-1 must be on exactly one host",
+        "\"authority-1\"] | \"authority-1\", \"ledger-0\"] | ledger-0 must be on exactly one host",
+        "\"authority-1\"] | \"authority-1\", \"leger\"] | no node or store",
+        "192.0.2.1 | a.example | two hosts",
+        "192.0.2.1 | ../up | a DNS name or an IP address",
+        "192.0.2.1 | b.example:80 | with no port",
+        "/log | log | not an absolute path",
+        "192.0.2.1 | 192.0.2.2 | addresses are fixed",
+        "key-value | blob | of ledger are fixed",
+        "\"ledger\": 2 | \"ledger\": 3 | of ledger are fixed"
+      })
+  void aBadChangeIsRefusedAndWritesNothing(String from, String to, String message)
+      throws IOException {
+    init(TOPOLOGY, false);
+    ClusterFile before = Layout.readClusterFile(dir);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> init(TOPOLOGY.replace(from, to), false))
+        .withMessageContaining(message);
+    assertThat(Layout.readClusterFile(dir)).isEqualTo(before);
+  }
+
+  @Test
+  void aBundleRunsOnlyWhereItBelongs() throws IOException {
+    List<Deployment.Bundle> bundles = init(TOPOLOGY, false);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Layout.open(Path.of(bundles.get(0).path())))
+        .withMessageContaining("belongs in /var/lib/cenotaph on a.example");
+  }
+
+  private List<Deployment.Bundle> init(String topology, boolean newKeys) throws IOException {
+    Path file = Files.writeString(dir.resolve("topology.json"), topology);
+    return new Deployment(dir, file, newKeys).write();
+  }
+
+  private NodeConfig config(String host, String node) {
+    return NodeConfig.read(NodeFolder.of(dir.resolve("hosts").resolve(host), node).config());
+  }
+
+  private static X509Certificate parse(String pem) throws Exception {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(pem.getBytes(US_ASCII)));
+  }
+}
