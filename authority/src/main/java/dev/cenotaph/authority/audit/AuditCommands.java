@@ -3,33 +3,54 @@ package dev.cenotaph.authority.audit;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The audit group's one command: a format byte, then length-prefixed batches of refusals. */
+/**
+ * The audit group's commands: a format byte, a kind byte, and then a note or length-prefixed
+ * batches of refusals.
+ */
 final class AuditCommands {
   private static final byte FORMAT = 1;
+  private static final byte REFUSALS = 'r';
+  private static final byte NOTE = 'n';
 
   private AuditCommands() {}
 
   static ByteString encode(List<RefusalBatch> batches) {
     ByteString.Output command = ByteString.newOutput();
     command.write(FORMAT);
+    command.write(REFUSALS);
     batches.forEach(batch -> Io.run(() -> batch.writeDelimitedTo(command)));
     return command.toByteString();
   }
 
-  static List<RefusalBatch> decode(ByteString command) {
+  static ByteString encode(Note note) {
+    return ByteString.copyFrom(new byte[] {FORMAT, NOTE}).concat(note.toByteString());
+  }
+
+  static void decode(
+      ByteString command, Consumer<List<RefusalBatch>> refusals, Consumer<Note> notes) {
     checkState(
         command.byteAt(0) == FORMAT,
         "This release reads audit commands of format %s, not %s",
         FORMAT,
         command.byteAt(0));
-    InputStream input = command.substring(1).newInput();
+    InputStream input = command.substring(2).newInput();
+    switch (command.byteAt(1)) {
+      case REFUSALS -> refusals.accept(batches(input));
+      case NOTE -> notes.accept(Io.call(() -> Note.parseFrom(input)));
+      default -> throw new IllegalStateException("A command was written by a later release");
+    }
+  }
+
+  private static List<RefusalBatch> batches(InputStream input) {
     return Stream.generate(() -> Io.call(() -> RefusalBatch.parseDelimitedFrom(input)))
         .takeWhile(Objects::nonNull)
         .toList();

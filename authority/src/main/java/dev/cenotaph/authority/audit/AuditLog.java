@@ -3,6 +3,7 @@ package dev.cenotaph.authority.audit;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
+import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.Ids;
@@ -14,14 +15,16 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
- * The replicated log of refusals, as any authority node offers it. Any thread may call, and no call
- * blocks. Bad input throws {@link IllegalArgumentException} at once; a future fails with {@link
- * UnavailableException}, after which the call is safe to repeat.
+ * The replicated log of refusals and actions, as any authority node offers it. Any thread may call,
+ * and no call blocks. Bad input throws {@link IllegalArgumentException} at once; a future fails
+ * with {@link UnavailableException}, after which the call is safe to repeat.
  */
 public final class AuditLog {
   private static final int MAX_BATCH_BYTES = 8 << 20;
+  private static final int MAX_ACTION_BYTES = 16 << 10;
 
   private final AuditReader reader;
   private final Group group;
@@ -56,6 +59,34 @@ public final class AuditLog {
         : recorder.record(batch);
   }
 
+  /** Completes once the action is on a majority. Recording the same object again adds nothing. */
+  public CompletableFuture<Void> record(Action action) {
+    checkArgument(
+        action.message().getSerializedSize() <= MAX_ACTION_BYTES,
+        "An audited action can have at most %s bytes",
+        MAX_ACTION_BYTES);
+    return submit(Note.newBuilder().setAction(action.message()).build());
+  }
+
+  /** Completes once the note is committed, whether or not it took effect. */
+  public CompletableFuture<Void> submit(Note note) {
+    return orUnavailable(group.submit(AuditCommands.encode(note))).thenAccept(answer -> {});
+  }
+
+  /** Reads a state that holds everything recorded before the call. */
+  public <T> CompletableFuture<T> latest(Function<AuditState, T> query) {
+    return orUnavailable(group.catchUp()).thenApplyAsync(caughtUp -> reader.look(query), readers);
+  }
+
+  /** This node's copy as it is, to be read on the caller's thread after {@link #latest}. */
+  public AuditReader local() {
+    return reader;
+  }
+
+  public boolean leads() {
+    return group.caughtUp() && group.leads();
+  }
+
   /**
    * Up to {@code limit} events that follow a position: one subject's, or all if it is empty. Every
    * event recorded before the call is in the log that this reads.
@@ -64,10 +95,7 @@ public final class AuditLog {
     if (!subject.isEmpty()) {
       Ids.subject(subject);
     }
-    return group
-        .catchUp()
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unavailable(failure)))
-        .thenCompose(caughtUp -> read(subject, afterPosition, limit));
+    return latest(state -> state.read(subject, afterPosition, limit));
   }
 
   /** Serves {@code ListRefusals}, as fast as the caller reads. Call it from the gRPC handler. */
@@ -85,6 +113,12 @@ public final class AuditLog {
   }
 
   private CompletableFuture<List<AuditEvent>> read(String subject, long afterPosition, int limit) {
-    return CompletableFuture.supplyAsync(() -> reader.read(subject, afterPosition, limit), readers);
+    return CompletableFuture.supplyAsync(
+        () -> reader.look(state -> state.read(subject, afterPosition, limit)), readers);
+  }
+
+  private static <T> CompletableFuture<T> orUnavailable(CompletableFuture<T> call) {
+    return call.exceptionallyCompose(
+        failure -> CompletableFuture.failedFuture(unavailable(failure)));
   }
 }

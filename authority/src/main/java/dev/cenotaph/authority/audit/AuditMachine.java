@@ -7,7 +7,6 @@ import dev.cenotaph.authority.storage.RocksTable;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
@@ -39,8 +38,8 @@ public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
   }
 
   @Override
-  public List<AuditEvent> read(String subject, long afterPosition, int limit) {
-    return using(now -> now.state().read(subject, afterPosition, limit));
+  public <T> T look(Function<AuditState, T> reader) {
+    return using(now -> reader.apply(now.state()));
   }
 
   @Override

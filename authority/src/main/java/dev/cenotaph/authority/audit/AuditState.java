@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The audit log on a {@link Table}. An event is stored once, however its batches are repeated,
@@ -31,8 +32,8 @@ import java.util.Set;
  * 's' subject, 0, position  the event again, less its subject
  * </pre>
  *
- * <p>A subject's rows hold whole events, so that listing them is one seek in a log of any size. A
- * run never changes and belongs to one store, which makes it the unit to hash or to index.
+ * <p>A subject's rows hold whole events, so that listing them is one seek in a log of any size.
+ * {@link Notes} has the keys that begin with a capital letter.
  */
 public final class AuditState implements AuditReader {
   private static final int FORMAT = 1;
@@ -41,12 +42,14 @@ public final class AuditState implements AuditReader {
   private static final byte[] RUNS = {'e'};
 
   private final Table table;
+  private final Notes notes;
 
   /** Readers stop here, so that they see nothing of a command until all of it is applied. */
   private volatile long lastPosition;
 
   public AuditState(Table table) {
     this.table = table;
+    notes = new Notes(table);
     byte[] stored = table.get(HEAD);
     if (stored != null) {
       ByteBuffer head = ByteBuffer.wrap(stored);
@@ -61,22 +64,39 @@ public final class AuditState implements AuditReader {
     return lastPosition;
   }
 
+  public Notes notes() {
+    return notes;
+  }
+
+  @Override
+  public <T> T look(Function<AuditState, T> reader) {
+    return reader.apply(this);
+  }
+
   /** Applies a command that {@link AuditLog} submitted. */
   public void apply(ByteString command) {
+    AuditCommands.decode(command, this::store, notes::apply);
+    table.put(
+        HEAD,
+        ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+            .putInt(FORMAT)
+            .putLong(lastPosition)
+            .array());
+  }
+
+  private void store(List<RefusalBatch> batches) {
     long last = lastPosition;
-    for (RefusalBatch batch : AuditCommands.decode(command)) {
+    for (RefusalBatch batch : batches) {
       RefusalBatch source = batch.toBuilder().clearRefusals().build();
       for (List<Refusal> run : Lists.partition(claimUnseen(batch), RUN_EVENTS)) {
         append(source, run, last);
         last += run.size();
       }
     }
-    table.put(
-        HEAD, ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(FORMAT).putLong(last).array());
     lastPosition = last;
   }
 
-  @Override
+  /** Up to {@code limit} events that follow a position: one subject's, or all if it is empty. */
   public List<AuditEvent> read(String subject, long afterPosition, int limit) {
     long last = lastPosition;
     List<AuditEvent> events = new ArrayList<>();

@@ -79,10 +79,10 @@ public final class AuditChecks {
     return verdict.refused().getAuditPending() && verdict.by().abandoned();
   }
 
-  /** A command is a format byte and then batches. */
+  /** A command of refusals is a format byte, the letter r and then batches. */
   private void committed(ByteString command) {
-    InputStream input = command.substring(1).newInput();
-    while (Io.call(input::available) > 0) {
+    InputStream input = command.substring(2).newInput();
+    while (command.byteAt(1) == 'r' && Io.call(input::available) > 0) {
       RefusalBatch batch = Io.call(() -> RefusalBatch.parseDelimitedFrom(input));
       for (Refusal event : batch.getRefusalsList()) {
         EventId id = new EventId(batch.getNode(), batch.getBootId(), event.getSequence());

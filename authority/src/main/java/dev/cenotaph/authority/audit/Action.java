@@ -1,0 +1,57 @@
+package dev.cenotaph.authority.audit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.protocol.Ids;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Something that an operator or the system did, for {@link AuditLog#record(Action)}. It must hold
+ * no payload, row key or secret, because the audit log keeps it for good.
+ */
+public record Action(StoredAction message) {
+  private static final Set<String> RESERVED =
+      Set.of("type", "subject", "at", "by", "store", "log", "position", "signature");
+
+  /** An action taken now. The type is in snake case, and {@code by} is the token's name. */
+  public static Action of(String type, String by) {
+    checkName(type);
+    return new Action(
+        StoredAction.newBuilder()
+            .setId(UUID.randomUUID().toString())
+            .setType(type)
+            .setBy(by)
+            .setAtMs(System.currentTimeMillis())
+            .build());
+  }
+
+  public Action subject(String subject) {
+    return new Action(message.toBuilder().setSubject(Ids.subject(subject)).build());
+  }
+
+  public Action store(String store) {
+    return new Action(message.toBuilder().setStore(store).build());
+  }
+
+  /** Adds a member, which is shown as text. */
+  public Action with(String name, Object value) {
+    checkName(name);
+    checkArgument(!RESERVED.contains(name), "An action's detail cannot be named %s", name);
+    return new Action(message.toBuilder().putDetails(name, value.toString()).build());
+  }
+
+  public Action at(long epochMs) {
+    return new Action(message.toBuilder().setAtMs(epochMs).build());
+  }
+
+  /** Of all actions of this type with this key, from any node, only the first is stored. */
+  public Action once(String key) {
+    return new Action(message.toBuilder().setId(message.getType() + "/" + key).build());
+  }
+
+  private static void checkName(String name) {
+    checkArgument(name.matches("[a-z][a-z0-9_]{0,63}"), "%s is not a snake-case name", name);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.cenotaph.authority.audit;
+
+import dev.cenotaph.authority.audit.v1.Acknowledgement;
+import dev.cenotaph.authority.audit.v1.Checkpoint;
+import dev.cenotaph.authority.audit.v1.NewCheckpoint;
+import dev.cenotaph.authority.audit.v1.NewKey;
+import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.audit.v1.SigningKey;
+import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.authority.audit.v1.Zone;
+import dev.cenotaph.authority.storage.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+
+/**
+ * The audit group's state other than refusals. One thread applies; any may read.
+ *
+ * <pre>
+ * 'A' position              an action
+ * 'S' subject, 0, position  the action again
+ * 'I' id                    present once the action is stored
+ * 'K' number                a signing key
+ * 'C' number                a checkpoint
+ * 'Z' log, zone             what a stretch of a log holds
+ * 'M' fence position        when it was acknowledged
+ * </pre>
+ */
+public final class Notes {
+  private final Table table;
+  private final Shelf<StoredAction> actions;
+  private final Shelf<SigningKey> keys;
+  private final Shelf<Checkpoint> checkpoints;
+  private final Shelf<Acknowledgement> marks;
+
+  Notes(Table table) {
+    this.table = table;
+    actions = new Shelf<>(table, "A", StoredAction.parser());
+    keys = new Shelf<>(table, "K", SigningKey.parser());
+    checkpoints = new Shelf<>(table, "C", Checkpoint.parser());
+    marks = new Shelf<>(table, "M", Acknowledgement.parser());
+  }
+
+  /** Actions by position: one subject's, or all if it is empty. */
+  public SortedMap<Long, StoredAction> actions(String subject, long afterPosition, int limit) {
+    return (subject.isEmpty() ? actions : actionsOn(subject)).after(afterPosition, limit);
+  }
+
+  /** Oldest first. */
+  public List<SigningKey> keys() {
+    return List.copyOf(keys.after(0, Integer.MAX_VALUE).values());
+  }
+
+  /** The default instance, whose number is 0, until there is one. */
+  public Checkpoint lastCheckpoint() {
+    return checkpoints.last().orElse(Checkpoint.getDefaultInstance());
+  }
+
+  public List<Checkpoint> checkpoints(long afterNumber, int limit) {
+    return List.copyOf(checkpoints.after(afterNumber, limit).values());
+  }
+
+  public List<Zone> zones(int log, long firstNumber, int limit) {
+    return List.copyOf(zonesOf(log).after(firstNumber - 1, limit).values());
+  }
+
+  /** A time by which a majority had applied this entry of the fence log. */
+  public Optional<Long> acknowledgedAtMs(long position) {
+    return marks.after(position - 1, 1).values().stream().map(Acknowledgement::getAtMs).findFirst();
+  }
+
+  void apply(Note note) {
+    switch (note.getKindCase()) {
+      case ACTION -> add(note.getAction());
+      case KEY -> add(note.getKey());
+      case CHECKPOINT -> add(note.getCheckpoint());
+      case ACKNOWLEDGEMENTS -> note.getAcknowledgements().getMarksList().forEach(this::add);
+      case KIND_NOT_SET -> throw new IllegalStateException("A note was written by a later release");
+    }
+  }
+
+  private void add(StoredAction action) {
+    byte[] id = ("I" + action.getId()).getBytes(StandardCharsets.UTF_8);
+    if (table.get(id) == null) {
+      table.put(id, new byte[] {1});
+      long position = actions.append(action);
+      if (!action.getSubject().isEmpty()) {
+        actionsOn(action.getSubject()).put(position, action);
+      }
+    }
+  }
+
+  private void add(NewKey change) {
+    if (change.getKey().getNumber() == keys.count() + 1) {
+      add(change.getAction());
+      keys.append(change.getKey());
+    }
+  }
+
+  private void add(NewCheckpoint change) {
+    if (change.getCheckpoint().getNumber() == checkpoints.count() + 1) {
+      for (Zone part : change.getZonesList()) {
+        Shelf<Zone> zones = zonesOf(part.getLog());
+        zones.put(
+            part.getNumber(), zones.get(part.getNumber()).map(z -> merge(z, part)).orElse(part));
+      }
+      checkpoints.append(change.getCheckpoint());
+    }
+  }
+
+  /** A repeated request is acknowledged again, which must not move the first time. */
+  private void add(Acknowledgement mark) {
+    if (acknowledgedAtMs(mark.getPosition()).orElse(Long.MAX_VALUE) > mark.getAtMs()) {
+      marks.put(mark.getPosition(), mark);
+    }
+  }
+
+  private static Zone merge(Zone old, Zone part) {
+    return old.toBuilder()
+        .setEarliestMs(Math.min(old.getEarliestMs(), part.getEarliestMs()))
+        .setLatestMs(Math.max(old.getLatestMs(), part.getLatestMs()))
+        .clearTypes()
+        .addAllTypes(union(old.getTypesList(), part.getTypesList()))
+        .clearStores()
+        .addAllStores(union(old.getStoresList(), part.getStoresList()))
+        .build();
+  }
+
+  private static List<String> union(List<String> some, List<String> more) {
+    return Stream.concat(some.stream(), more.stream()).distinct().toList();
+  }
+
+  private Shelf<StoredAction> actionsOn(String subject) {
+    return new Shelf<>(table, "S" + subject + "\0", StoredAction.parser());
+  }
+
+  private Shelf<Zone> zonesOf(int log) {
+    return new Shelf<>(table, "Z" + (char) log, Zone.parser());
+  }
+}
