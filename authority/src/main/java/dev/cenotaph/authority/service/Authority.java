@@ -61,4 +61,7 @@ public interface Authority {
 
   /** Stops waiting for a store, for good. A conflict if it was never registered. */
   CompletableFuture<Void> retire(String store, String by);
+
+  /** Purges, rechecks, lapses, and all else that follows a confirmation. */
+  Custodian custodian();
 }

@@ -29,7 +29,11 @@ public final class AuthorityNode {
     barriers = new Barriers(loops.changes, replica, leases, majority::refresh);
     Access access = new Access(loops.reads, replica, proposer, majority, bootstrap);
     participants = new Participants(access, cluster.id());
-    operations = new Operations(access, new CompletionWaits(loops.reads, replica, access));
+    operations =
+        new Operations(
+            access,
+            new CompletionWaits(loops.reads, replica, access),
+            new Custodian(loops.reads, access));
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has told these two.

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,12 @@ public final class Barriers {
     long after = request.getPosition();
     List<Fence> fences =
         view.fences(after, Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences())));
-    return BarrierReply.newBuilder()
+    BarrierReply.Builder reply = BarrierReply.newBuilder();
+    Directives directives = view.directives(request.getFrom().getNode());
+    if (directives.getVersion() > request.getDirectivesVersion()) {
+      reply.setDirectives(directives);
+    }
+    return reply
         .setRound(request.getRound())
         .setStanding(view.standing(request.getFrom()))
         .setApplied(view.position())

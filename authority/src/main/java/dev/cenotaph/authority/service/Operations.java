@@ -37,8 +37,10 @@ final class Operations implements Authority {
 
   private final Access access;
   private final CompletionWaits waits;
+  private final Custodian custodian;
 
-  Operations(Access access, CompletionWaits waits) {
+  Operations(Access access, CompletionWaits waits, Custodian custodian) {
+    this.custodian = custodian;
     this.access = access;
     this.waits = waits;
   }
@@ -157,6 +159,11 @@ final class Operations implements Authority {
     return access
         .acknowledge(Change.newBuilder().setBy(by).setRetire(store).build())
         .thenAccept(outcome -> {});
+  }
+
+  @Override
+  public Custodian custodian() {
+    return custodian;
   }
 
   private static SubjectChange at(SubjectChange change, long generation) {

@@ -1,10 +1,14 @@
 package dev.cenotaph.authority.service;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.StartReply;
@@ -26,6 +30,8 @@ public final class Participants {
 
   public CompletableFuture<StartReply> start(StartRequest request) {
     Leases.checkLength(request.getLeaseMs());
+    Positions.from(request.getProgress());
+    Positions.from(request.getPurged());
     if (!request.getClusterId().equals(clusterId)) {
       return CompletableFuture.failedFuture(
           new ConflictException(
@@ -39,6 +45,7 @@ public final class Participants {
   public CompletableFuture<ReceiptReply> confirm(Receipt receipt) {
     // Throws here on malformed ranges, which must never reach the state machine.
     Positions.from(receipt.getVerified());
+    receipt.getObservationsList().forEach(Participants::check);
     return access
         .commit(Change.newBuilder().setReceipt(receipt).build())
         .thenApply(Outcome::getConfirmed);
@@ -46,5 +53,18 @@ public final class Participants {
 
   public CompletableFuture<LogHead> head() {
     return access.read(View::head);
+  }
+
+  private static void check(Observation seen) {
+    checkArgument(
+        seen.getKindCase() != Observation.KindCase.KIND_NOT_SET,
+        "An observation is of a kind that this release does not know");
+    Positions.from(seen.getPurged().getPositions());
+    Positions.from(seen.getPatrolling().getClean());
+    Positions.from(seen.getPatrolled().getClean());
+    for (BackupRecord backup : seen.getBackups().getBackupsList()) {
+      Positions.from(backup.getSwept());
+      Positions.from(backup.getPurged());
+    }
   }
 }

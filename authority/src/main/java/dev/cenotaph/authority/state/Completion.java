@@ -3,7 +3,7 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Verification;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.ArrayList;
@@ -50,24 +50,48 @@ record Completion(Registry registry, List<NodeState> nodes, Records records) {
 
   StoreProgress progress(Duty duty) {
     SweepReport report = records.report(duty.node, duty.position);
+    Kept kept = nodes.get(duty.node).kept();
+    List<Lapse> lapses =
+        kept.everLapsed().contains(duty.position)
+            ? records.custody().lapses(duty.node, duty.position)
+            : List.of();
     return StoreProgress.newBuilder()
         .setRowsRemoved(report.getRowsRemoved())
         .setAttempts(report.getFailedAttempts() + (duty.confirmed ? 1 : 0))
         .setLastError(report.getLastError())
-        .setVerifiedAtMs(duty.confirmed ? verification(duty).getAtMs() : 0)
+        .setVerifiedAtMs(duty.confirmed ? verifiedAtMs(duty, lapses) : 0)
+        .setPurgedAtMs(
+            kept.purged().contains(duty.position)
+                ? records.custody().purgedAtMs(duty.node, duty.position)
+                : 0)
+        .setLapses(lapses.size())
         .setRetryAtMs(duty.pending() ? report.getRetryAtMs() : 0)
         .setRetired(duty.store.hasRetired())
         .build();
   }
 
   private Duty duty(Registration store, long position, String subject) {
-    int node = store.getFirstNode() + Ids.shard(subject, store.getShards());
-    return new Duty(store, node, position, nodes.get(node).progress().contains(position));
+    int number = Registry.owner(store, subject).number();
+    NodeState node = nodes.get(number);
+    boolean confirmed =
+        node.progress().contains(position) && !node.kept().lapsed().contains(position);
+    return new Duty(store, number, position, confirmed);
   }
 
+  private long verifiedAtMs(Duty duty, List<Lapse> lapses) {
+    // The table may already hold a later lapse than this view knows of, which is still open.
+    return lapses.stream()
+        .map(Lapse::getVerifiedAgainAtMs)
+        .filter(atMs -> atMs != 0)
+        .reduce((earlier, later) -> later)
+        .orElseGet(() -> verification(duty).getAtMs());
+  }
+
+  /** Goes by the first confirmation, so that a lapse does not change who must confirm. */
   private boolean endedBefore(Duty duty, long revision) {
     return (duty.store.hasRetired() && duty.store.getRetired().getRevision() < revision)
-        || (duty.confirmed && verification(duty).getRevision() < revision);
+        || (nodes.get(duty.node).progress().contains(duty.position)
+            && verification(duty).getRevision() < revision);
   }
 
   private Verification verification(Duty duty) {

@@ -21,12 +21,15 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.RecheckOrder;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -49,6 +52,9 @@ public final class FenceState {
   private final FenceLog log;
   private final Records records;
   private final List<NodeState> nodes = new ArrayList<>();
+  private final Orders orders;
+  private final CustodyLedger custody;
+  private long rechecks;
   private Registry registry;
   private ImmutableSortedMap<String, Integer> longestLeasesMs;
   private long revision;
@@ -69,6 +75,9 @@ public final class FenceState {
         summary.getHead().getPosition());
     this.log = log;
     records = new Records(table);
+    orders = new Orders(summary.getDirectivesMap());
+    custody = new CustodyLedger(records.custody(), orders, summary.getLapses());
+    rechecks = summary.getRechecks();
     registry = new Registry(summary.getStoresList());
     summary.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
     longestLeasesMs = ImmutableSortedMap.copyOf(summary.getLongestLeasesMsMap());
@@ -87,6 +96,9 @@ public final class FenceState {
         .setRevision(revision)
         .setHead(log.head())
         .putAllLongestLeasesMs(longestLeasesMs)
+        .putAllDirectives(orders.byStore())
+        .setLapses(custody.lapses())
+        .setRechecks(rechecks)
         .addAllStores(registry.stores())
         .addAllNodes(nodes.stream().map(NodeState::toMessage).toList())
         .build();
@@ -113,7 +125,7 @@ public final class FenceState {
     return switch (change.getKindCase()) {
       case ERASE -> Outcome.newBuilder().setErased(erase(change.getErase(), intent));
       case REOPEN -> reopen(change.getReopen(), intent);
-      case START -> Outcome.newBuilder().setStarted(start(change.getStart()));
+      case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->
           Outcome.newBuilder()
               .setConfirmed(
@@ -121,6 +133,8 @@ public final class FenceState {
                       .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
       case REGISTER -> register(change.getRegister(), intent);
       case RETIRE -> retire(change.getRetire(), intent);
+      case PURGE -> purge(change.getPurge());
+      case RECHECK -> recheck(change.getRecheck());
       case KIND_NOT_SET ->
           throw new IllegalStateException("A command was written by a later release");
     };
@@ -191,7 +205,7 @@ public final class FenceState {
     revision++;
   }
 
-  private StartReply.Builder start(StartRequest request) {
+  private StartReply.Builder start(StartRequest request, long atMs) {
     StartReply.Builder reply = StartReply.newBuilder().setHead(log.head());
     Member member = registry.member(request.getNode());
     if (member == null || member.store().hasRetired()) {
@@ -201,7 +215,7 @@ public final class FenceState {
     reply.setEarlierLeaseMs(longestLeasesMs.getOrDefault(request.getNode(), 0));
     boolean current = node.incarnation() > 0 && node.bootId() == request.getBootId();
     if (!current && request.getReplaces() == node.incarnation()) {
-      node = node.started(request.getBootId());
+      node = custody.started(node.started(request.getBootId()), request, atMs);
       nodes.set(member.number(), node);
       if (request.getLeaseMs() > reply.getEarlierLeaseMs()) {
         Map<String, Integer> longer = new TreeMap<>(longestLeasesMs);
@@ -214,7 +228,8 @@ public final class FenceState {
     return reply
         .setStanding(current ? Standing.CURRENT : Standing.SUPERSEDED)
         .setIncarnation(node.incarnation())
-        .setConfirmed(node.progress().toMessage())
+        .setConfirmed(node.confirmed().toMessage())
+        .setCustody(node.kept().record())
         .setRegisteredAt(member.store().getRegistered().getPosition());
   }
 
@@ -233,8 +248,8 @@ public final class FenceState {
       receipt.getReportsList().stream()
           .filter(report -> logged.contains(report.getPosition()))
           .forEach(report -> records.addReport(member.number(), report));
-      Positions fresh =
-          Positions.from(receipt.getVerified()).intersect(logged).minus(node.progress());
+      Positions verified = Positions.from(receipt.getVerified()).intersect(logged);
+      Positions fresh = verified.minus(node.progress());
       Verification.Builder verification =
           Verification.newBuilder()
               .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
@@ -243,7 +258,12 @@ public final class FenceState {
       fresh.forEachRange(
           (first, last) ->
               records.putVerification(member.number(), last, verification.setFirst(first).build()));
-      nodes.set(member.number(), node.confirmed(receipt.getSequence(), atMs, fresh));
+      node = node.confirmed(receipt.getSequence(), atMs, fresh);
+      node = custody.verified(member, node, verified, verification.getAtMs());
+      for (Observation seen : receipt.getObservationsList()) {
+        node = custody.observed(member, node, seen);
+      }
+      nodes.set(member.number(), node);
     }
     return Standing.CURRENT;
   }
@@ -280,6 +300,36 @@ public final class FenceState {
     return Outcome.newBuilder();
   }
 
+  private Outcome.Builder purge(String only) {
+    List<String> stores =
+        registry
+            .active()
+            .map(Registration::getStore)
+            .filter(name -> only.isEmpty() || name.equals(only))
+            .toList();
+    if (stores.isEmpty() && !only.isEmpty()) {
+      return conflict("No store in service is named " + only);
+    }
+    stores.forEach(store -> orders.change(store, next -> next.setPurgeThrough(log.position())));
+    return Outcome.newBuilder().setPurgeThrough(log.position());
+  }
+
+  private Outcome.Builder recheck(String subject) {
+    long[] history = log.history(subject);
+    if (history.length == 0) {
+      return conflict("The subject has never been erased");
+    }
+    // Erasures and reopenings alternate.
+    long erasure = history[(history.length - 1) / 2 * 2];
+    RecheckOrder.Builder order =
+        RecheckOrder.newBuilder().setNumber(++rechecks).setPosition(erasure);
+    for (Registration store : registry.active().toList()) {
+      orders.addRecheck(
+          store.getStore(), order.setShard(Ids.shard(subject, store.getShards())).build());
+    }
+    return Outcome.newBuilder().setRecheck(order.clearShard());
+  }
+
   private Stamp stamp(Intent intent) {
     return Stamp.newBuilder()
         .setIntent(intent)
@@ -290,7 +340,12 @@ public final class FenceState {
 
   private View newView() {
     return new View(
-        revision, log, new Completion(registry, List.copyOf(nodes), records), longestLeasesMs);
+        revision,
+        log,
+        new Completion(registry, List.copyOf(nodes), records),
+        longestLeasesMs,
+        orders.byStore(),
+        custody.lapses());
   }
 
   private static Fence fence(String subject, long generation) {

@@ -2,16 +2,23 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.v1.SavedNode;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.NodeCustody;
 
 /**
  * What the authority knows of one store node.
  *
  * @param sequence of the last receipt applied from this incarnation
- * @param progress all that its incarnations have confirmed
+ * @param progress all that its incarnations have ever confirmed
  */
 record NodeState(
-    long incarnation, long bootId, long sequence, long lastReceiptAtMs, Positions progress) {
-  static final NodeState NEW = new NodeState(0, 0, 0, 0, Positions.NONE);
+    long incarnation,
+    long bootId,
+    long sequence,
+    long lastReceiptAtMs,
+    Positions progress,
+    Kept kept) {
+  static final NodeState NEW =
+      new NodeState(0, 0, 0, 0, Positions.NONE, Kept.of(NodeCustody.getDefaultInstance()));
 
   static NodeState from(SavedNode saved) {
     return new NodeState(
@@ -19,7 +26,8 @@ record NodeState(
         saved.getBootId(),
         saved.getSequence(),
         saved.getLastReceiptAtMs(),
-        Positions.from(saved.getProgress()));
+        Positions.from(saved.getProgress()),
+        Kept.of(saved.getCustody()));
   }
 
   SavedNode toMessage() {
@@ -29,14 +37,25 @@ record NodeState(
         .setSequence(sequence)
         .setLastReceiptAtMs(lastReceiptAtMs)
         .setProgress(progress.toMessage())
+        .setCustody(kept.record())
         .build();
   }
 
   NodeState started(long newBootId) {
-    return new NodeState(incarnation + 1, newBootId, 0, lastReceiptAtMs, progress);
+    return new NodeState(incarnation + 1, newBootId, 0, lastReceiptAtMs, progress, kept);
   }
 
   NodeState confirmed(long newSequence, long atMs, Positions verified) {
-    return new NodeState(incarnation, bootId, newSequence, atMs, progress.plus(verified));
+    return new NodeState(incarnation, bootId, newSequence, atMs, progress.plus(verified), kept);
+  }
+
+  NodeState keeping(NodeCustody.Builder custody) {
+    return new NodeState(
+        incarnation, bootId, sequence, lastReceiptAtMs, progress, Kept.of(custody.build()));
+  }
+
+  /** The confirmations that stand. */
+  Positions confirmed() {
+    return progress.minus(kept.lapsed());
   }
 }

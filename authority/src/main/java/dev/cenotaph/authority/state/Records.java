@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that grows with the fence log, laid out in a table. A key is a kind, a node's number
@@ -36,7 +38,7 @@ final class Records {
   }
 
   Intent intent(long position) {
-    return covering(key(INTENT, 0, position), Intent.parser());
+    return covering(INTENT, 0, position, Intent.parser());
   }
 
   void putVerification(int node, long last, Verification verification) {
@@ -45,7 +47,7 @@ final class Records {
 
   /** Only for a position that the node has confirmed. */
   Verification verification(int node, long position) {
-    return covering(key(VERIFICATION, node, position), Verification.parser());
+    return covering(VERIFICATION, node, position, Verification.parser());
   }
 
   /** Adds a report to the node's totals for its position. */
@@ -64,27 +66,43 @@ final class Records {
 
   /** The totals of the node's reports for a position. */
   SweepReport report(int node, long position) {
-    byte[] value = table.get(key(REPORT, node, position));
-    return value == null
-        ? SweepReport.getDefaultInstance()
-        : Io.call(() -> SweepReport.parseFrom(value));
+    return get(REPORT, node, position, SweepReport.parser());
   }
 
-  private <T> T covering(byte[] first, Parser<T> parser) {
-    List<byte[]> found = new ArrayList<>();
+  CustodyRecords custody() {
+    return new CustodyRecords(table, this);
+  }
+
+  /** An empty message if there is no such record. */
+  <T> T get(byte kind, int node, long position, Parser<T> parser) {
+    byte[] value = table.get(key(kind, node, position));
+    return Io.call(() -> parser.parseFrom(value == null ? new byte[0] : value));
+  }
+
+  /** Visits a node's records of one kind from a position upwards, while the visitor says so. */
+  void scan(byte kind, int node, long from, BiPredicate<Long, byte[]> visitor) {
+    byte[] first = key(kind, node, from);
     table.scan(
         first,
-        (key, value) -> {
-          if (Arrays.equals(key, 0, PREFIX_BYTES, first, 0, PREFIX_BYTES)) {
-            found.add(value);
-          }
-          return false;
-        });
-    checkState(!found.isEmpty(), "The table lacks a record of kind %s", (char) first[0]);
-    return Io.call(() -> parser.parseFrom(found.get(0)));
+        (key, value) ->
+            key.length == first.length
+                && Arrays.equals(key, 0, PREFIX_BYTES, first, 0, PREFIX_BYTES)
+                && visitor.test(ByteBuffer.wrap(key).getLong(PREFIX_BYTES), value));
   }
 
-  private static byte[] key(byte kind, int node, long position) {
+  byte @Nullable [] atOrAfter(byte kind, int node, long position) {
+    List<byte[]> found = new ArrayList<>();
+    scan(kind, node, position, (at, value) -> !found.add(value));
+    return found.isEmpty() ? null : found.get(0);
+  }
+
+  private <T> T covering(byte kind, int node, long position, Parser<T> parser) {
+    byte[] value = atOrAfter(kind, node, position);
+    checkState(value != null, "The table lacks a record of kind %s", (char) kind);
+    return Io.call(() -> parser.parseFrom(value));
+  }
+
+  static byte[] key(byte kind, int node, long position) {
     return ByteBuffer.allocate(PREFIX_BYTES + Long.BYTES)
         .put(kind)
         .putInt(node)

@@ -1,16 +1,22 @@
 package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.protocol.Ids;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every store ever registered, in that order, and the numbers of their nodes. Immutable. */
 final class Registry {
   /** A node's place in the registry. */
-  record Member(int number, Registration store) {}
+  record Member(int number, Registration store) {
+    String name() {
+      return nodeName(store, number - store.getFirstNode());
+    }
+  }
 
   private final List<Registration> stores;
   private final Map<String, Registration> byName = new LinkedHashMap<>();
@@ -30,8 +36,18 @@ final class Registry {
     return store.getStore() + "-" + shard;
   }
 
+  /** The node of a store that owns a subject. */
+  static Member owner(Registration store, String subject) {
+    return new Member(store.getFirstNode() + Ids.shard(subject, store.getShards()), store);
+  }
+
   List<Registration> stores() {
     return stores;
+  }
+
+  /** Those that are not retired. */
+  Stream<Registration> active() {
+    return stores.stream().filter(store -> !store.hasRetired());
   }
 
   @Nullable Registration store(String name) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.protocol.v1.NodeCustody;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,5 +17,6 @@ public record StoreStatus(
    * @param backlog the entries of the fence log that it has yet to confirm
    * @param lastReceiptAtMs 0 until it first confirms
    */
-  public record NodeStatus(String name, long incarnation, long backlog, long lastReceiptAtMs) {}
+  public record NodeStatus(
+      String name, long incarnation, long backlog, long lastReceiptAtMs, NodeCustody custody) {}
 }

@@ -10,9 +10,12 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Aftermath;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SubjectState;
@@ -21,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * The state between two commands, for any thread to read. The log and table beneath it may have
@@ -33,8 +37,18 @@ public final class View {
   private final FenceLog log;
   private final Completion completion;
   private final Map<String, Integer> longestLeasesMs;
+  private final Map<String, Directives> directives;
+  private final long lapses;
 
-  View(long revision, FenceLog log, Completion completion, Map<String, Integer> longestLeasesMs) {
+  View(
+      long revision,
+      FenceLog log,
+      Completion completion,
+      Map<String, Integer> longestLeasesMs,
+      Map<String, Directives> directives,
+      long lapses) {
+    this.directives = directives;
+    this.lapses = lapses;
     this.longestLeasesMs = longestLeasesMs;
     this.revision = revision;
     this.head = log.head();
@@ -118,6 +132,51 @@ public final class View {
     return longestLeasesMs;
   }
 
+  /** The directives for a node's store. */
+  public Directives directives(String node) {
+    Member member = completion.registry().member(node);
+    Directives none = Directives.getDefaultInstance();
+    return member == null ? none : directives.getOrDefault(member.store().getStore(), none);
+  }
+
+  /**
+   * An erasure's history in each store that is not retired, or has confirmed it, in the order of
+   * their registration. Empty if no erasure has the id.
+   */
+  public List<Aftermath> aftermath(long id) {
+    if (id < 1 || id > position() || !Generations.isTombstone(log.get(id).getGeneration())) {
+      return List.of();
+    }
+    String subject = log.get(id).getSubject();
+    List<Aftermath> stores = new ArrayList<>();
+    for (Registration store : completion.registry().stores()) {
+      Member owner = Registry.owner(store, subject);
+      NodeState node = completion.nodes().get(owner.number());
+      if (!store.hasRetired() || node.progress().contains(id)) {
+        stores.add(Aftermaths.of(owner, node, completion.records(), id));
+      }
+    }
+    return stores;
+  }
+
+  /** How many lapses there have ever been. They are numbered from 1. */
+  public long lapseCount() {
+    return lapses;
+  }
+
+  /** Up to {@code limit} of the lapses whose numbers follow one. */
+  public List<Lapse> lapses(long after, long limit) {
+    return LongStream.range(Math.max(0, after), lapses)
+        .limit(limit)
+        .mapToObj(before -> completion.records().custody().lapse(before + 1))
+        .toList();
+  }
+
+  public boolean isRetired(String store) {
+    Registration known = completion.registry().store(store);
+    return known != null && known.hasRetired();
+  }
+
   public List<StoreStatus> stores() {
     return completion.registry().stores().stream().map(this::status).toList();
   }
@@ -166,8 +225,9 @@ public final class View {
               Registry.nodeName(store, shard),
               node.incarnation(),
               (store.hasRetired() ? store.getRetired().getPosition() : position())
-                  - node.progress().size(),
-              node.lastReceiptAtMs()));
+                  - node.confirmed().size(),
+              node.lastReceiptAtMs(),
+              node.kept().record()));
     }
     return new StoreStatus(
         store.getStore(),

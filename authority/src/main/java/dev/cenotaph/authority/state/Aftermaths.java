@@ -1,0 +1,66 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Verification;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Aftermath;
+import dev.cenotaph.protocol.v1.BackupRecord;
+import dev.cenotaph.protocol.v1.HeldBackup;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Recheck;
+import dev.cenotaph.protocol.v1.RestoreRecord;
+
+/** Reads one erasure's history out of a node's ranges and records. */
+final class Aftermaths {
+  private Aftermaths() {}
+
+  static Aftermath of(Member member, NodeState node, Records records, long position) {
+    CustodyRecords custody = records.custody();
+    NodeCustody kept = node.kept().record();
+    Aftermath.Builder out =
+        Aftermath.newBuilder()
+            .setStore(member.store().getStore())
+            .setNode(member.name())
+            .addAllLapses(custody.lapses(member.number(), position));
+    if (node.progress().contains(position)) {
+      Verification first = records.verification(member.number(), position);
+      out.setFirstVerifiedAtMs(first.getAtMs()).setFirstVerifiedIncarnation(first.getIncarnation());
+    }
+    if (node.kept().purged().contains(position)) {
+      out.setPurgedAtMs(custody.purgedAtMs(member.number(), position));
+    }
+    Recheck recheck = custody.recheck(member.number(), position);
+    if (recheck.hasResult()) {
+      out.setRecheck(recheck);
+    }
+    for (RestoreRecord restore : custody.restores(member.number())) {
+      if (Positions.from(restore.getRewound()).contains(position)) {
+        out.addRestores(restore.toBuilder().clearRewound());
+      }
+    }
+    if (Positions.from(kept.getLastPass().getClean()).contains(position)) {
+      out.setCleanPatrol(kept.getLastPass().toBuilder().clearClean());
+    }
+    kept.getBackups().getBackupsList().forEach(backup -> addBackup(out, backup, position));
+    return out.build();
+  }
+
+  private static void addBackup(Aftermath.Builder out, BackupRecord backup, long position) {
+    boolean predates = !Positions.from(backup.getSwept()).contains(position);
+    // A backup's own record knows nothing of rows that came back after the first purge.
+    long cleansedAtMs = Math.max(backup.getTakenAtMs(), backup.getScrubbedAtMs());
+    boolean mayHoldFind =
+        out.getLapsesCount() > 0
+            && (out.getPurgedAtMs() == 0 || cleansedAtMs < out.getPurgedAtMs());
+    boolean purged = !mayHoldFind && Positions.from(backup.getPurged()).contains(position);
+    if (predates || !purged) {
+      out.addBackups(
+          HeldBackup.newBuilder()
+              .setId(backup.getId())
+              .setTakenAtMs(backup.getTakenAtMs())
+              .setExpiresAtMs(backup.getExpiresAtMs())
+              .setScrubbedAtMs(purged ? backup.getScrubbedAtMs() : 0)
+              .setPredates(predates));
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.PatrolPass;
+import dev.cenotaph.protocol.v1.PositionSet;
+import dev.cenotaph.protocol.v1.Recheck;
+import dev.cenotaph.protocol.v1.StartRequest;
+
+/**
+ * Applies what follows a confirmation: finds, purges, patrols, rechecks and restores. Each method
+ * gives the node's new state.
+ */
+final class CustodyLedger {
+  private final CustodyRecords records;
+  private final Orders orders;
+  private long lapses;
+
+  CustodyLedger(CustodyRecords records, Orders orders, long lapses) {
+    this.records = records;
+    this.orders = orders;
+    this.lapses = lapses;
+  }
+
+  /** How many there have ever been. */
+  long lapses() {
+    return lapses;
+  }
+
+  /**
+   * Withdraws what the files that a node starts on do not bear out. The files cannot show whether
+   * their last purge came before or after a find, so an erasure that ever lapsed is purged again.
+   */
+  NodeState started(NodeState node, StartRequest request, long atMs) {
+    Kept kept = node.kept();
+    NodeCustody.Builder next = kept.record().toBuilder();
+    Positions rewound = node.progress().minus(Positions.from(request.getProgress()));
+    if (!rewound.isEmpty()) {
+      Positions earlier = Positions.from(next.getRestoring().getRewound());
+      next.clearPass()
+          .getRestoringBuilder()
+          .setNoticedAtMs(atMs)
+          .setRewound(earlier.plus(rewound).toMessage());
+    }
+    Positions purged =
+        kept.purged()
+            .intersect(Positions.from(request.getPurged()))
+            .minus(rewound.plus(kept.everLapsed()));
+    if (!purged.equals(kept.purged())) {
+      owePurge(next.setPurged(purged.toMessage()), atMs);
+    }
+    return node.keeping(next);
+  }
+
+  /** Ends the lapses among the positions that a receipt confirms, and starts the purge's clock. */
+  NodeState verified(Member member, NodeState node, Positions verified, long atMs) {
+    Kept kept = node.kept();
+    Positions mended = verified.intersect(kept.lapsed());
+    if (verified.isEmpty() || (mended.isEmpty() && kept.record().getUnpurgedSinceMs() != 0)) {
+      return node;
+    }
+    mended.forEachRange(
+        (first, last) -> {
+          for (long position = first; position <= last; position++) {
+            Lapse lapse = records.lastLapse(member.number(), position);
+            records.updateLapse(lapse.toBuilder().setVerifiedAgainAtMs(atMs).build());
+          }
+        });
+    NodeCustody.Builder next = kept.record().toBuilder();
+    owePurge(next.setLapsed(kept.lapsed().minus(mended).toMessage()), atMs);
+    return node.keeping(next);
+  }
+
+  NodeState observed(Member member, NodeState node, Observation seen) {
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    switch (seen.getKindCase()) {
+      case FIND -> found(member, node, seen, next);
+      case RECHECKED -> rechecked(member, node, seen);
+      case PURGED -> purged(member, node, seen, next);
+      case PATROLLING -> next.setPass(seen.getPatrolling());
+      case PATROLLED ->
+          next.clearPass().setLastPass(seen.getPatrolled()).setPasses(next.getPasses() + 1);
+      case BACKUPS -> next.setBackups(seen.getBackups());
+      case QUARANTINE_PASSED -> {
+        if (next.hasRestoring()) {
+          records.putRestore(
+              member.number(),
+              next.getRestoring().toBuilder()
+                  .setPassedAtMs(seen.getAtMs())
+                  .setIncarnation(node.incarnation())
+                  .build());
+          next.clearRestoring();
+        }
+      }
+      case KIND_NOT_SET ->
+          throw new IllegalStateException("An observation was written by a later release");
+    }
+    return node.keeping(next);
+  }
+
+  private void found(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {
+    Find find = seen.getFind();
+    long position = find.getPosition();
+    Kept kept = node.kept();
+    if (kept.lapsed().contains(position)) {
+      Lapse open = records.lastLapse(member.number(), position);
+      records.updateLapse(open.toBuilder().setRows(open.getRows() + find.getRows()).build());
+    } else if (node.progress().contains(position)) {
+      records.addLapse(
+          member.number(),
+          Lapse.newBuilder()
+              .setNumber(++lapses)
+              .setErasureId(position)
+              .setStore(member.store().getStore())
+              .setNode(member.name())
+              .setIncarnation(node.incarnation())
+              .setFinder(find.getFinder())
+              .setFoundAtMs(seen.getAtMs())
+              .setRows(find.getRows())
+              .build());
+      Positions one = Positions.of(position);
+      next.setLapsed(kept.lapsed().plus(one).toMessage())
+          .setEverLapsed(kept.everLapsed().plus(one).toMessage())
+          .setPurged(kept.purged().minus(one).toMessage());
+      if (next.hasPass()) {
+        soil(next.getPassBuilder(), one);
+      }
+      if (next.hasLastPass()) {
+        soil(next.getLastPassBuilder(), one);
+      }
+    }
+  }
+
+  private void rechecked(Member member, NodeState node, Observation seen) {
+    Recheck last = records.recheck(member.number(), seen.getRechecked().getPosition());
+    if (seen.getRechecked().getNumber() > last.getResult().getNumber()) {
+      records.putRecheck(
+          member.number(),
+          Recheck.newBuilder()
+              .setResult(seen.getRechecked())
+              .setAtMs(seen.getAtMs())
+              .setIncarnation(node.incarnation())
+              .setTimes(last.getTimes() + 1)
+              .build());
+    }
+    orders.recheckAnswered(member.store().getStore(), seen.getRechecked().getNumber());
+  }
+
+  private void purged(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {
+    PositionSet claimed = seen.getPurged().getPositions();
+    Positions before = node.kept().purged();
+    Positions fresh = Positions.from(claimed).intersect(node.confirmed()).minus(before);
+    fresh.forEachRange(
+        (first, last) -> records.putPurge(member.number(), first, last, seen.getAtMs()));
+    Positions purged = before.plus(fresh);
+    next.setPurged(purged.toMessage())
+        .setLastPurgeAtMs(seen.getAtMs())
+        .setUnpurgedSinceMs(
+            purged.containsAll(node.confirmed()) ? 0 : seen.getPurged().getStartedAtMs());
+  }
+
+  private static void soil(PatrolPass.Builder pass, Positions found) {
+    pass.setClean(Positions.from(pass.getClean()).minus(found).toMessage());
+  }
+
+  private static void owePurge(NodeCustody.Builder next, long atMs) {
+    if (next.getUnpurgedSinceMs() == 0) {
+      next.setUnpurgedSinceMs(atMs);
+    }
+  }
+}

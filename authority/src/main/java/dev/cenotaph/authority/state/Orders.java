@@ -1,0 +1,61 @@
+package dev.cenotaph.authority.state;
+
+import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.RecheckOrder;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Each store's {@link Directives}, which barrier replies carry to its nodes. */
+final class Orders {
+  /** Beyond this the oldest is dropped, so that a dead store blocks no recheck of the others. */
+  private static final int MAX_RECHECKS = 256;
+
+  private ImmutableSortedMap<String, Directives> byStore;
+
+  Orders(Map<String, Directives> saved) {
+    byStore = ImmutableSortedMap.copyOf(saved);
+  }
+
+  /** Immutable. */
+  Map<String, Directives> byStore() {
+    return byStore;
+  }
+
+  /** Edits a store's directives, and gives them a new version if that changed them. */
+  void change(String store, Consumer<Directives.Builder> edit) {
+    Directives old = byStore.getOrDefault(store, Directives.getDefaultInstance());
+    Directives.Builder next = old.toBuilder();
+    edit.accept(next);
+    if (!next.build().equals(old)) {
+      Map<String, Directives> changed = new TreeMap<>(byStore);
+      changed.put(store, next.setVersion(old.getVersion() + 1).build());
+      byStore = ImmutableSortedMap.copyOf(changed);
+    }
+  }
+
+  /** Replaces any earlier order for the same erasure, whose caller the new answer serves too. */
+  void addRecheck(String store, RecheckOrder order) {
+    change(
+        store,
+        directives -> {
+          drop(directives, old -> old.getPosition() == order.getPosition());
+          if (directives.addRechecks(order).getRechecksCount() > MAX_RECHECKS) {
+            directives.removeRechecks(0);
+          }
+        });
+  }
+
+  void recheckAnswered(String store, long number) {
+    change(store, directives -> drop(directives, order -> order.getNumber() == number));
+  }
+
+  private static void drop(Directives.Builder directives, Predicate<RecheckOrder> unwanted) {
+    List<RecheckOrder> kept =
+        directives.getRechecksList().stream().filter(unwanted.negate()).toList();
+    directives.clearRechecks().addAllRechecks(kept);
+  }
+}
