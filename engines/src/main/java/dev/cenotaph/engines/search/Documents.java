@@ -1,7 +1,6 @@
 package dev.cenotaph.engines.search;
 
 import dev.cenotaph.engines.Change;
-import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Document;
@@ -14,20 +13,15 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 
 /** How a row appears in Lucene: its words, and which row it is. The value is not stored there. */
 final class Documents {
   static final String TEXT = "text";
   static final String SUBJECT = "subject";
-  private static final String ID = "id";
+  static final String ID = "id";
   private static final String GENERATION = "generation";
-  private static final String OFFSET = "offset";
+  static final String OFFSET = "offset";
 
   /** No id or key has a space. */
   private static final char SEPARATOR = ' ';
@@ -37,8 +31,9 @@ final class Documents {
 
   private Documents() {}
 
+  /** The schema. A {@link BufferReader} gives the same documents in bulk. */
   static Document of(Change.Put put) throws IOException {
-    BytesRef id = id(put.subject(), put.key()).bytes();
+    BytesRef id = id(put.subject(), put.key());
     Document document = new Document();
     document.add(new TextField(TEXT, put.value().load().toStringUtf8(), Field.Store.NO));
     document.add(new StringField(SUBJECT, new BytesRef(put.subject()), Field.Store.NO));
@@ -49,21 +44,8 @@ final class Documents {
     return document;
   }
 
-  static Term id(String subject, String key) {
-    return new Term(ID, subject + SEPARATOR + key);
-  }
-
-  static Term subject(Target target) {
-    return new Term(SUBJECT, target.subject());
-  }
-
-  static Query within(Target target) {
-    return new BooleanQuery.Builder()
-        .add(new TermQuery(subject(target)), Occur.FILTER)
-        .add(
-            NumericDocValuesField.newSlowRangeQuery(GENERATION, 0, target.throughGeneration()),
-            Occur.FILTER)
-        .build();
+  static BytesRef id(String subject, String key) {
+    return new BytesRef(subject + SEPARATOR + key);
   }
 
   /** Reads the documents of one segment, in ascending order. */

@@ -28,8 +28,8 @@ final class Expunger extends FilterMergePolicy {
   }
 
   /** The writer must have this as its merge policy. */
-  void purge(Lane lane, IndexWriter writer, Purge purge) throws IOException {
-    SegmentInfos saved = save(lane, writer);
+  void purge(LuceneIndex index, IndexWriter writer, Purge purge) throws IOException {
+    SegmentInfos saved = save(index, writer);
     firstCleanNumber = saved.counter;
     while (true) {
       long dirty = saved.asList().stream().filter(s -> isOld(s) && s.hasDeletions()).count();
@@ -41,7 +41,7 @@ final class Expunger extends FilterMergePolicy {
         purge.throttle().rest();
       }
       purge.pause();
-      saved = save(lane, writer);
+      saved = save(index, writer);
     }
   }
 
@@ -60,9 +60,9 @@ final class Expunger extends FilterMergePolicy {
     return merges;
   }
 
-  /** Moves the lane's reader and its commit on, since both keep files alive. */
-  private static SegmentInfos save(Lane lane, IndexWriter writer) throws IOException {
-    lane.catchUp().join();
+  /** Moves the index's reader and its commit on, since both keep files alive. */
+  private static SegmentInfos save(LuceneIndex index, IndexWriter writer) throws IOException {
+    index.refresh();
     writer.commit();
     writer.deleteUnusedFiles();
     return SegmentInfos.readLatestCommit(writer.getDirectory());

@@ -11,15 +11,21 @@ import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
 
-/** How a lane's segments are stored, read and merged. */
+/** How the segments are stored, read and merged. */
 final class IndexFiles {
   /** Small segments are merged away within seconds, so they stay in memory until a commit. */
   private static final int SMALL_SEGMENT_MIB = 4;
 
   private static final int SMALL_SEGMENTS_TOTAL_MIB = 24;
 
-  /** Below the size of a refresh's segment, or Lucene would merge the same documents repeatedly. */
+  /** Frequent queries make tiny segments. Above their size, Lucene would merge them repeatedly. */
   private static final double FLOOR_SEGMENT_MIB = 0.1;
+
+  /** A merge costs about as much as indexing did, so a document should go through few. */
+  private static final int SEGMENTS_A_TIER = 24;
+
+  /** Overwrites can leave this share of the index dead. It is the most that Lucene allows. */
+  private static final int DELETED_PERCENT = 50;
 
   /**
    * Postings, positions and doc values: large, and read in order. If they were mapped, merges would
@@ -39,6 +45,8 @@ final class IndexFiles {
 
   static MergePolicy mergePolicy() {
     TieredMergePolicy policy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MIB);
+    policy.setSegmentsPerTier(SEGMENTS_A_TIER).setMaxMergeAtOnce(SEGMENTS_A_TIER);
+    policy.setDeletesPctAllowed(DELETED_PERCENT);
     policy.setMaxCFSSegmentSizeMB(SMALL_SEGMENT_MIB);
     return policy;
   }

@@ -1,144 +1,223 @@
 package dev.cenotaph.engines.search;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
-import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+import org.apache.lucene.util.FixedBitSet;
 
-/** The words of every row, indexed in the background. A read first waits for what came before. */
+/**
+ * The words of every row. A document moves from the open buffer to the sealed one, which a thread
+ * makes into a segment, and from there into the index. Removals and counts visit all three in that
+ * order, so none slips past. A query or a commit first waits for the buffers to be indexed. A
+ * failure on the thread halts the process.
+ */
 final class TextIndex implements Closeable {
-  /** Part of the stored format. */
-  private static final int LANES = 4;
-
   private final Analyzer analyzer = new StandardAnalyzer();
-  private final List<Lane> lanes = new ArrayList<>();
+  private final Words words = new Words(analyzer);
+  private final SegmentBuilder builder = new SegmentBuilder();
+  private final LuceneIndex index;
+  private final ThreadLoop thread = new ThreadLoop("search-indexer");
+
+  // All guarded by this.
+  private Buffer open = new Buffer();
+  private Buffer sealed = new Buffer();
+  private CompletableFuture<Void> openIndexed = new CompletableFuture<>();
+  private CompletableFuture<Void> sealedIndexed = CompletableFuture.completedFuture(null);
+  private boolean requested;
+  private boolean closed;
+
+  /** What has been removed from the sealed buffer, but is in the segment being made from it. */
+  private final List<Selection> late = new ArrayList<>();
 
   TextIndex(Path folder) throws IOException {
-    try {
-      for (int i = 0; i < LANES; i++) {
-        lanes.add(new Lane(folder.resolve(Integer.toString(i)), analyzer));
+    index = new LuceneIndex(folder);
+  }
+
+  /** Blocks while both buffers are full. */
+  void apply(List<Change> changes) throws IOException {
+    for (int from = 0, to; from < changes.size(); from = to) {
+      boolean puts = changes.get(from) instanceof Change.Put;
+      to = from + 1;
+      while (to < changes.size() && changes.get(to) instanceof Change.Put == puts) {
+        to++;
       }
-    } catch (IOException e) {
-      close();
-      throw e;
+      List<Change> run = changes.subList(from, to);
+      if (puts) {
+        add(Iterables.filter(run, Change.Put.class));
+      } else {
+        remove(
+            FluentIterable.from(run).filter(Change.Delete.class).transform(Selection::of).toList());
+      }
     }
   }
 
-  void apply(List<Change> changes) {
-    ListMultimap<Lane, Change> parts = ArrayListMultimap.create();
-    for (Change change : changes) {
-      if (change instanceof Claim claim) {
-        parts.put(laneOf(claim.subject()), change);
-      }
-    }
-    Multimaps.asMap(parts).forEach(Lane::apply);
+  void sweep(List<Target> targets) throws IOException {
+    remove(targets.stream().map(Selection::of).toList());
   }
 
-  void sweep(List<Target> targets) {
-    Multimaps.asMap(Multimaps.index(targets, target -> laneOf(target.subject())))
-        .forEach(Lane::sweep);
-  }
-
-  /** Counts each target's documents. */
+  /** For each target, the most documents in any one place, since a row can be in several. */
   long[] count(List<Target> targets) throws IOException {
-    ListMultimap<Lane, Integer> parts = ArrayListMultimap.create();
-    IntStream.range(0, targets.size())
-        .boxed()
-        .sorted(Comparator.comparing(i -> targets.get(i).subject()))
-        .forEach(i -> parts.put(laneOf(targets.get(i).subject()), i));
-    catchUp(parts.keySet());
-    long[] counts = new long[targets.size()];
-    for (Lane lane : parts.keySet()) {
-      DirectoryReader reader = lane.acquire();
-      try {
-        DocumentCounter counter = new DocumentCounter(reader);
-        for (int i : parts.get(lane)) {
-          counts[i] = counter.count(targets.get(i));
-        }
-      } finally {
-        reader.decRef();
-      }
+    List<Selection> selections = targets.stream().map(Selection::of).toList();
+    long[] buffered = new long[selections.size()];
+    synchronized (this) {
+      Arrays.setAll(
+          buffered, i -> Math.max(open.count(selections.get(i)), sealed.count(selections.get(i))));
     }
+    long[] counts = index.count(selections);
+    Arrays.setAll(counts, i -> Math.max(counts[i], buffered[i]));
     return counts;
   }
 
   /** The rows that match best, among those that the filter shows. */
   List<Documents.Source> search(String text, int limit, ReadFilter filter) throws IOException {
     Query query = Queries.parse(text, analyzer);
-    catchUp(lanes);
-    List<IndexReader> readers = new ArrayList<>();
+    catchUp();
+    DirectoryReader reader = index.acquire();
     try {
-      for (Lane lane : lanes) {
-        readers.add(lane.acquire());
-      }
-      try (IndexReader all = new MultiReader(readers.toArray(IndexReader[]::new), false)) {
-        return Queries.best(all, query, limit, filter);
-      }
+      return Queries.best(reader, query, limit, filter);
     } finally {
-      IOUtils.applyToAll(readers, IndexReader::decRef);
+      reader.decRef();
     }
   }
 
   RowScan rawScan() {
-    return new TextScan(lanes);
+    return new TextScan(this, index);
   }
 
   void purge(Purge purge) throws IOException {
-    for (Lane lane : lanes) {
-      lane.purge(purge);
-    }
+    index.purge(purge);
   }
 
   void commit() throws IOException {
-    catchUp(lanes);
-    for (Lane lane : lanes) {
-      lane.commit();
-    }
+    catchUp();
+    index.commit();
   }
 
   void snapshot(Path folder) throws IOException {
     commit();
-    for (int i = 0; i < LANES; i++) {
-      lanes.get(i).snapshot(folder.resolve(Integer.toString(i)));
-    }
+    index.snapshot(folder);
+  }
+
+  /** Returns once the index has everything that was applied before. */
+  void catchUp() {
+    requestIndexing().join();
   }
 
   @Override
   public void close() throws IOException {
+    synchronized (this) {
+      closed = true;
+    }
+    thread.close();
     try (analyzer) {
-      IOUtils.close(lanes);
+      index.close();
     }
   }
 
-  /** Not the hash that picks a shard, or a shard's subjects would crowd into some of the lanes. */
-  private Lane laneOf(String subject) {
-    int hash = Hashing.murmur3_32_fixed().hashUnencodedChars(subject).asInt();
-    return lanes.get(Math.floorMod(hash, LANES));
+  private synchronized void add(Iterable<Change.Put> puts) throws IOException {
+    for (Change.Put put : puts) {
+      while (open.isFull()) {
+        var unused = requestIndexing();
+        try {
+          wait();
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException("Interrupted while the text index was behind");
+        }
+      }
+      open.add(put, words);
+    }
   }
 
-  private static void catchUp(Collection<Lane> lanes) {
-    lanes.stream().map(Lane::catchUp).toList().forEach(CompletableFuture::join);
+  private void remove(List<Selection> selections) throws IOException {
+    // The index's lock keeps the sealed buffer from entering it between the two steps.
+    synchronized (index) {
+      synchronized (this) {
+        for (Selection selection : selections) {
+          open.remove(selection);
+          if (sealed.remove(selection) > 0) {
+            late.add(selection);
+          }
+        }
+      }
+      index.remove(selections);
+    }
+  }
+
+  /** Callers that come while the thread is busy share one segment. */
+  private synchronized CompletableFuture<Void> requestIndexing() {
+    if (closed) {
+      throw new AlreadyClosedException("The engine is closed");
+    }
+    if (open.size() == 0) {
+      return sealedIndexed;
+    }
+    if (!requested) {
+      requested = true;
+      thread.execute(() -> Io.run(this::indexOpenBuffer));
+    }
+    return openIndexed;
+  }
+
+  private void indexOpenBuffer() throws IOException {
+    Buffer buffer;
+    FixedBitSet live;
+    CompletableFuture<Void> indexed;
+    synchronized (this) {
+      buffer = open;
+      live = buffer.copyOfLive();
+      indexed = openIndexed;
+      sealed = buffer;
+      sealedIndexed = indexed;
+      open = new Buffer();
+      openIndexed = new CompletableFuture<>();
+      requested = false;
+      notifyAll();
+    }
+    try (Directory segment = builder.build(buffer, live)) {
+      index.remove(replacedBy(buffer));
+      synchronized (index) {
+        index.add(segment, retireSealed());
+      }
+    }
+    indexed.complete(null);
+  }
+
+  /** A count that no longer finds the buffer waits for the index's lock, and finds its segment. */
+  private synchronized List<Selection> retireSealed() {
+    List<Selection> removed = List.copyOf(late);
+    late.clear();
+    sealed = new Buffer();
+    return removed;
+  }
+
+  private static List<Selection> replacedBy(Buffer buffer) {
+    BytesRefHash ids = buffer.ids.field.terms;
+    return IntStream.range(0, ids.size())
+        .mapToObj(id -> Selection.row(ids.get(id, new BytesRef())))
+        .toList();
   }
 }

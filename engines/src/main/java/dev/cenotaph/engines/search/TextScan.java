@@ -26,18 +26,25 @@ import org.apache.lucene.util.IOConsumer;
  * takes them in groups that merges preserve: first those of the segments in which some document has
  * no subject term, and then those under each term, right or wrong.
  *
- * <p>A cursor or locator is a group: the lane's digit, and then the term, if any.
+ * <p>A cursor or locator is a group: a mark, and then the term, if any.
  */
-record TextScan(List<Lane> lanes) implements RowScan {
+record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
+  private static final String MARK = "t";
+
+  /** Terms are not spread evenly, so nothing says how far a pass has come. */
+  private static final double COVERED = 0.5;
+
   private record Hit(LeafReader segment, int doc, Documents.Source source) {}
 
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
-    String group = cursor.isEmpty() ? "0" : cursor;
-    int lane = laneOf(group);
+    if (cursor.isEmpty()) {
+      text.catchUp();
+    }
+    String group = cursor.isEmpty() ? MARK : cursor;
+    checkArgument(group.startsWith(MARK), "The cursor is not from this scan");
     Sightings seen = new Sightings(limit);
-    lanes.get(lane).catchUp().join();
-    DirectoryReader reader = lanes.get(lane).acquire();
+    DirectoryReader reader = index.acquire();
     try {
       TermsEnum terms = subjects(reader);
       boolean more = terms.seekCeil(new BytesRef(group.substring(1))) != TermsEnum.SeekStatus.END;
@@ -46,17 +53,16 @@ record TextScan(List<Lane> lanes) implements RowScan {
       }
       // Terms whose documents are all deleted cost time too.
       for (int visited = 0; more; more = terms.next() != null) {
-        String next = lane + terms.term().utf8ToString();
+        String next = MARK + terms.term().utf8ToString();
         if (seen.isFull() || visited++ >= limit) {
-          return new Stretch(seen.rows(), next, next, (double) lane / lanes.size());
+          return new Stretch(seen.rows(), next, next, COVERED);
         }
         read(reader, next, seen);
       }
     } finally {
       reader.decRef();
     }
-    String next = lane + 1 == lanes.size() ? "" : Integer.toString(lane + 1);
-    return new Stretch(seen.rows(), next, next, (lane + 1.0) / lanes.size());
+    return Stretch.last(seen.rows());
   }
 
   @Override
@@ -73,13 +79,11 @@ record TextScan(List<Lane> lanes) implements RowScan {
    */
   private long remove(Row row) throws IOException {
     String group = row.locator().toStringUtf8();
-    Lane lane = lanes.get(laneOf(group));
     long removed = 0;
     List<Hit> hits = new ArrayList<>();
     do {
       hits.clear();
-      lane.catchUp().join();
-      DirectoryReader reader = lane.acquire();
+      DirectoryReader reader = index.acquire();
       try {
         visit(
             reader,
@@ -90,19 +94,13 @@ record TextScan(List<Lane> lanes) implements RowScan {
               }
             });
         for (Hit hit : hits) {
-          removed += lane.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
+          removed += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
         }
       } finally {
         reader.decRef();
       }
     } while (!hits.isEmpty());
     return removed;
-  }
-
-  private int laneOf(String group) {
-    int lane = Character.digit(group.charAt(0), 10);
-    checkArgument(lane >= 0 && lane < lanes.size(), "The cursor is not from this scan");
-    return lane;
   }
 
   private static TermsEnum subjects(DirectoryReader reader) throws IOException {

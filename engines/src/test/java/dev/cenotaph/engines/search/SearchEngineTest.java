@@ -38,8 +38,8 @@ class SearchEngineTest extends RowEngineContract {
   protected void plant(Path folder, Change.Put row) throws Exception {
     Document document = Documents.of(row);
     document.removeField(Documents.SUBJECT);
-    try (Directory lane = FSDirectory.open(folder.resolve("text/0"));
-        IndexWriter writer = new IndexWriter(lane, new IndexWriterConfig())) {
+    try (Directory index = FSDirectory.open(folder.resolve("text"));
+        IndexWriter writer = new IndexWriter(index, new IndexWriterConfig())) {
       writer.addDocument(document);
     }
   }

@@ -1,0 +1,62 @@
+package dev.cenotaph.engines.search;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.Bits;
+
+/** Finds the live documents of selections. */
+final class Finder {
+  /** Is given each document, and the index of the selection that it is in. */
+  interface Visitor {
+    void visit(int selection, LeafReader segment, int doc) throws IOException;
+  }
+
+  private final List<Selection> selections;
+  private final long[] hashes;
+  private final TermFilters filters;
+
+  Finder(List<Selection> selections, TermFilters filters) {
+    this.selections = selections;
+    this.filters = filters;
+    hashes = selections.stream().mapToLong(each -> TermFilters.hash(each.term())).toArray();
+  }
+
+  void find(IndexReader reader, Visitor visitor) throws IOException {
+    for (LeafReaderContext leaf : reader.leaves()) {
+      find(leaf.reader(), visitor);
+    }
+  }
+
+  private void find(LeafReader segment, Visitor visitor) throws IOException {
+    TermFilters.Filter filter = filters.of(segment);
+    TermsEnum subjects = Terms.getTerms(segment, Documents.SUBJECT).iterator();
+    TermsEnum ids = Terms.getTerms(segment, Documents.ID).iterator();
+    Bits live = segment.getLiveDocs();
+    PostingsEnum docs = null;
+    for (int i = 0; i < hashes.length; i++) {
+      if (!filter.mayHave(hashes[i])) {
+        continue;
+      }
+      Selection selection = selections.get(i);
+      TermsEnum terms = selection.field().equals(Documents.ID) ? ids : subjects;
+      if (!terms.seekExact(selection.term())) {
+        continue;
+      }
+      long through = selection.throughGeneration();
+      Documents.Sources sources = through == Long.MAX_VALUE ? null : new Documents.Sources(segment);
+      docs = terms.postings(docs, PostingsEnum.NONE);
+      for (int doc = docs.nextDoc(); doc != PostingsEnum.NO_MORE_DOCS; doc = docs.nextDoc()) {
+        if ((live == null || live.get(doc))
+            && (sources == null || sources.of(doc).generation() <= through)) {
+          visitor.visit(i, segment, doc);
+        }
+      }
+    }
+  }
+}

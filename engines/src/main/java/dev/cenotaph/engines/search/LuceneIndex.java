@@ -1,0 +1,154 @@
+package dev.cenotaph.engines.search;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Snapshots;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.ReaderManager;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SnapshotDeletionPolicy;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * The segments. Documents come only as whole segments and go only by number, so Lucene buffers
+ * nothing, and a fresh reader costs no flush. Thread-safe.
+ */
+final class LuceneIndex implements Closeable {
+  private static final String FORMAT_KEY = "cenotaph.format";
+  private static final String FORMAT = "2";
+
+  private final Path folder;
+  private final Directory directory;
+  private final SnapshotDeletionPolicy commits =
+      new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
+  private final Expunger expunger = new Expunger(IndexFiles.mergePolicy());
+  private final IndexWriter writer;
+  private final ReaderManager readers;
+  private final TermFilters filters = new TermFilters();
+
+  LuceneIndex(Path folder) throws IOException {
+    this.folder = folder;
+    DurableFiles.createFolder(folder);
+    directory = IndexFiles.open(folder);
+    if (DirectoryReader.indexExists(directory)) {
+      String format = SegmentInfos.readLatestCommit(directory).getUserData().get(FORMAT_KEY);
+      if (!FORMAT.equals(format)) {
+        directory.close();
+        throw new IOException(
+            "%s has format %s; this release reads %s".formatted(folder, format, FORMAT));
+      }
+    }
+    writer =
+        new IndexWriter(
+            directory,
+            new IndexWriterConfig()
+                .setIndexDeletionPolicy(commits)
+                .setCommitOnClose(false)
+                .setMergePolicy(expunger)
+                .setMaxFullFlushMergeWaitMillis(0));
+    writer.setLiveCommitData(Map.of(FORMAT_KEY, FORMAT).entrySet());
+    readers = new ReaderManager(writer);
+    refresh();
+  }
+
+  /** Adds an index's segments, less some documents, which no reader sees in between. */
+  synchronized void add(Directory segments, List<Selection> removed) throws IOException {
+    writer.addIndexes(segments);
+    remove(removed);
+    refresh();
+  }
+
+  /** A merge can move a document between finding and deleting it, and then it looks again. */
+  void remove(List<Selection> selections) throws IOException {
+    Finder finder = new Finder(selections, filters);
+    AtomicBoolean again = new AtomicBoolean(!selections.isEmpty());
+    while (again.getAndSet(false)) {
+      DirectoryReader reader = acquire();
+      try {
+        finder.find(
+            reader,
+            (selection, segment, doc) -> {
+              if (!tryDelete(segment, doc)) {
+                again.set(true);
+              }
+            });
+      } finally {
+        reader.decRef();
+      }
+    }
+  }
+
+  long[] count(List<Selection> selections) throws IOException {
+    long[] counts = new long[selections.size()];
+    DirectoryReader reader = acquire();
+    try {
+      new Finder(selections, filters)
+          .find(reader, (selection, segment, doc) -> counts[selection]++);
+    } finally {
+      reader.decRef();
+    }
+    return counts;
+  }
+
+  /** The index as it is now. The caller gives it back with {@link DirectoryReader#decRef}. */
+  synchronized DirectoryReader acquire() throws IOException {
+    readers.maybeRefreshBlocking();
+    return readers.acquire();
+  }
+
+  /** Lets go of the segments that have been merged away, and starts on the new ones' filters. */
+  void refresh() throws IOException {
+    DirectoryReader reader = acquire();
+    try {
+      reader.leaves().forEach(leaf -> filters.of(leaf.reader()));
+    } finally {
+      reader.decRef();
+    }
+  }
+
+  /** Deletes one document of an acquired reader, unless a merge has moved it since. */
+  boolean tryDelete(LeafReader segment, int doc) throws IOException {
+    return writer.tryDeleteDocument(segment, doc) >= 0;
+  }
+
+  void purge(Purge purge) throws IOException {
+    expunger.purge(this, writer, purge);
+    DurableFiles.sync(folder);
+  }
+
+  void commit() throws IOException {
+    writer.commit();
+  }
+
+  /** Links the last commit's files into a new folder. */
+  void snapshot(Path copy) throws IOException {
+    IndexCommit commit = commits.snapshot();
+    try {
+      DurableFiles.createFolder(copy);
+      for (String name : commit.getFileNames()) {
+        Snapshots.share(folder.resolve(name), copy);
+      }
+      DurableFiles.sync(copy);
+    } finally {
+      commits.release(commit);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    filters.close();
+    IOUtils.close(readers, writer, directory);
+  }
+}

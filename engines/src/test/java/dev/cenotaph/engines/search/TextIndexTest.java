@@ -1,0 +1,80 @@
+package dev.cenotaph.engines.search;
+
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.engines.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Without the rows, which would hide a document that should have gone. */
+class TextIndexTest {
+  @TempDir Path folder;
+
+  @Test
+  void overwritesAcrossFullBuffersLeaveOneDocumentInASoundIndex() throws IOException {
+    int keys = Buffer.MAX_DOCUMENTS + 100;
+    try (TextIndex index = new TextIndex(folder)) {
+      index.apply(
+          IntStream.range(0, 2 * keys)
+              .<Change>mapToObj(
+                  i -> put(i + 1, "ann", 1, "k" + i % keys, i < keys ? "old text" : "new n" + i))
+              .toList());
+      index.commit();
+
+      assertThat(index.count(everyRowOf("ann"))).containsExactly(keys);
+      assertThat(index.search("old", 10, SHOW_ALL)).isEmpty();
+      assertThat(index.search("\"new n" + keys + "\"", 10, SHOW_ALL))
+          .containsExactly(new Documents.Source("ann", "k0", 1, keys + 1));
+    }
+    try (Directory directory = FSDirectory.open(folder);
+        CheckIndex check = new CheckIndex(directory)) {
+      assertThat(check.checkIndex().clean).isTrue();
+    }
+  }
+
+  @Test
+  void removalsReachDocumentsOnTheirWayIntoTheIndex() throws IOException {
+    int subjects = 3000;
+    try (TextIndex index = new TextIndex(folder)) {
+      AtomicBoolean done = new AtomicBoolean();
+      Runnable sealing =
+          () -> {
+            while (!done.get()) {
+              index.catchUp();
+            }
+          };
+      var sealer = CompletableFuture.runAsync(sealing, task -> new Thread(task).start());
+      try {
+        for (int i = 0, offset = 0; i < subjects; i++) {
+          index.apply(
+              List.of(
+                  put(++offset, "s" + i, 1, "k", "gone"),
+                  put(++offset, "kept", 1, "k" + i, "gone"),
+                  new Change.Delete(++offset, "kept", 1, "k" + (i - 5)),
+                  put(++offset, "kept", 1, "k" + (i - 5), "again")));
+          index.sweep(everyRowOf("s" + (i - 5)));
+
+          assertThat(index.count(everyRowOf("s" + (i - 5)))).containsExactly(0);
+          assertThat(index.count(everyRowOf("s" + Math.max(0, i - 4)))).containsExactly(1);
+        }
+      } finally {
+        done.set(true);
+        sealer.join();
+      }
+      assertThat(index.search("gone", 2 * subjects, SHOW_ALL)).hasSize(10);
+      assertThat(index.search("again", 2 * subjects, SHOW_ALL)).hasSize(subjects);
+    }
+  }
+}
