@@ -31,6 +31,8 @@ final class ShardWorker {
   private final int slots;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Deque<Long> toAck = new ArrayDeque<>();
+  private final Spacing takes = new Spacing(Duration.ofMillis(15));
+  private final Spacing acknowledgements = new Spacing(Duration.ofMillis(25));
   private int running;
   private boolean taking;
   private boolean acking;
@@ -69,10 +71,11 @@ final class ShardWorker {
       idle = stopping && !taking && !acking && running == 0;
     }
     if (room > 0) {
+      int asked = room;
       long now = System.nanoTime();
       queue
           .take(shard, room, options.visibility(), TAKE_WAIT)
-          .whenComplete((rows, failure) -> taken(rows, now, failure));
+          .whenComplete((rows, failure) -> taken(rows, asked, now, failure));
     }
     if (!acks.isEmpty()) {
       ack(acks);
@@ -82,13 +85,13 @@ final class ShardWorker {
     }
   }
 
-  private void taken(List<Row> rows, long requestedAtNanos, @Nullable Throwable failure) {
+  private void taken(
+      List<Row> rows, int asked, long requestedAtNanos, @Nullable Throwable failure) {
     if (failure != null) {
-      recover(failure, () -> taken(List.of(), requestedAtNanos, null));
+      recover(failure, () -> taken(List.of(), asked, requestedAtNanos, null));
       return;
     }
     synchronized (this) {
-      taking = false;
       running += rows.size();
     }
     for (Row row : rows) {
@@ -96,6 +99,25 @@ final class ShardWorker {
       CompletableFuture.completedFuture(job)
           .thenComposeAsync(handler::handle, options.executor())
           .whenComplete((done, thrown) -> finished(job, thrown));
+    }
+    // A large take that got all it asked for has left jobs waiting, and was worth its cost.
+    if (rows.size() >= asked && asked * 16 >= Math.min(slots, Limits.PAGE_ROWS)) {
+      mayTake();
+    } else {
+      takes.next(this::mayTake);
+    }
+  }
+
+  private void mayTake() {
+    synchronized (this) {
+      taking = false;
+    }
+    advance();
+  }
+
+  private void mayAck() {
+    synchronized (this) {
+      acking = false;
     }
     advance();
   }
@@ -127,10 +149,11 @@ final class ShardWorker {
                 recover(failure, () -> ack(ids));
                 return;
               }
-              synchronized (this) {
-                acking = false;
+              if (ids.size() * 2 >= Math.min(slots, Limits.PAGE_ROWS)) {
+                mayAck();
+              } else {
+                acknowledgements.next(this::mayAck);
               }
-              advance();
             });
   }
 

@@ -3,27 +3,27 @@ package dev.cenotaph.client;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
-/** A client's one timer. It ticks for all write streams together, and only while any is busy. */
+/**
+ * A client's timer. It ticks for all write streams together, and only while any is busy. All of a
+ * JVM's clients share one thread and tick at the same moments, so that it wakes once for them all.
+ */
 final class Ticker implements AutoCloseable {
-  private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(
-          1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("cenotaph-timer").build());
+  private static final ScheduledThreadPoolExecutor TIMER = newTimer();
+
   private final List<BooleanSupplier> streams = new CopyOnWriteArrayList<>();
   private final AtomicBoolean armed = new AtomicBoolean();
-  private final Duration period;
+  private final long periodNanos;
+  private volatile boolean closed;
 
   Ticker(Duration period) {
-    this.period = period;
-    timer.setRemoveOnCancelPolicy(true);
+    periodNanos = period.toNanos();
   }
 
   /** Adds a step to each tick. It returns whether it needs another. */
@@ -32,27 +32,25 @@ final class Ticker implements AutoCloseable {
   }
 
   void wake() {
-    if (!armed.get() && !closed() && armed.compareAndSet(false, true)) {
-      after(period, this::tick);
+    if (!armed.get() && !closed && armed.compareAndSet(false, true)) {
+      after(
+          Duration.ofNanos(periodNanos - Math.floorMod(System.nanoTime(), periodNanos)),
+          this::tick);
     }
   }
 
+  /** The step runs even if the client has closed, so that it can tell its caller. */
   Future<?> after(Duration delay, Runnable step) {
-    try {
-      return timer.schedule(step, delay.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (RejectedExecutionException closed) {
-      // The step still runs, so that it finds the client closed and tells its caller.
-      return CompletableFuture.runAsync(step);
-    }
+    return TIMER.schedule(step, closed ? 0 : delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   boolean closed() {
-    return timer.isShutdown();
+    return closed;
   }
 
   @Override
   public void close() {
-    timer.shutdown();
+    closed = true;
   }
 
   private void tick() {
@@ -62,5 +60,15 @@ final class Ticker implements AutoCloseable {
         wake();
       }
     }
+  }
+
+  private static ScheduledThreadPoolExecutor newTimer() {
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("cenotaph-timer").build());
+    timer.setRemoveOnCancelPolicy(true);
+    timer.setKeepAliveTime(1, TimeUnit.MINUTES);
+    timer.allowCoreThreadTimeOut(true);
+    return timer;
   }
 }

@@ -1,35 +1,41 @@
 package dev.cenotaph.core;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** A {@link Loop} on a daemon thread and the system's clocks. */
 public final class ThreadLoop implements Loop, AutoCloseable {
-  private final ScheduledThreadPoolExecutor executor;
+  private final ScheduledExecutorService executor;
 
   public ThreadLoop(String name) {
-    executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            task -> {
-              Thread thread = new Thread(task, name);
-              thread.setDaemon(true);
-              return thread;
-            },
-            new ThreadPoolExecutor.DiscardPolicy());
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    this(newThread(name));
+  }
+
+  /** Takes over an executor that has one thread. */
+  public ThreadLoop(ScheduledExecutorService executor) {
+    this.executor = executor;
   }
 
   @Override
   public void execute(Runnable task) {
-    schedule(Duration.ZERO, task);
+    try {
+      executor.execute(() -> run(task));
+    } catch (RejectedExecutionException closed) {
+      // A closed loop drops its work, as a crash would.
+    }
   }
 
   @Override
   public void schedule(Duration delay, Runnable task) {
-    executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    try {
+      executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException closed) {
+      // As in execute.
+    }
   }
 
   @Override
@@ -51,6 +57,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static ScheduledExecutorService newThread(String name) {
+    ScheduledThreadPoolExecutor executor =
+        new ScheduledThreadPoolExecutor(
+            1, new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build());
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return executor;
   }
 
   private static void run(Runnable task) {

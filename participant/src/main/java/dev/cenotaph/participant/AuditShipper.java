@@ -24,6 +24,11 @@ final class AuditShipper {
   private static final int BATCH_EVENTS = 4096;
   private static final int BATCHES_IN_FLIGHT = 2;
 
+  /** Each shipment costs a Raft commit, so a trickle of refusals goes no more often than this. */
+  private static final Duration REST = Duration.ofMillis(50);
+
+  private static final int WORTHWHILE_EVENTS = 256;
+
   /** Long enough to outlast an election. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -41,6 +46,7 @@ final class AuditShipper {
   private final Deque<Event> toSpool = new ArrayDeque<>();
   private long sequence;
   private int inFlight;
+  private boolean resting;
   private boolean unspooling;
 
   /** {@code source} is an empty batch that names the node, store and boot id. */
@@ -65,7 +71,8 @@ final class AuditShipper {
   }
 
   void flush() {
-    while (inFlight < BATCHES_IN_FLIGHT && !toShip.isEmpty()) {
+    while (inFlight < BATCHES_IN_FLIGHT && toShip.size() >= (resting ? WORTHWHILE_EVENTS : 1)) {
+      rest();
       new Shipment(take(toShip)).send();
     }
     while (!toSpool.isEmpty()) {
@@ -78,6 +85,18 @@ final class AuditShipper {
     if (!unspooling && spool.bytes() > 0) {
       unspooling = true;
       shipOldest();
+    }
+  }
+
+  private void rest() {
+    if (!resting) {
+      resting = true;
+      loop.schedule(
+          REST,
+          () -> {
+            resting = false;
+            flush();
+          });
     }
   }
 

@@ -23,11 +23,26 @@ import org.jspecify.annotations.Nullable;
  * that round or a later one, and the node holds every fence that the member had then applied. A
  * round has <em>passed</em> once a majority has cleared it. An erasure is acknowledged only when a
  * majority has applied it, and two majorities overlap, so a passed round has brought in every
- * erasure acknowledged before it was sent. Time decides only when to ask again.
+ * erasure acknowledged before it was sent. Time decides only when and whom to ask.
+ *
+ * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
+ * to all if it is slow to pass. The more requests a round serves, the longer the next one waits. A
+ * client sends its next batch when its last is answered, so that paces the clients' messages too.
  */
 final class Barrier {
   private static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
   private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
+
+  /** A round sent only to a majority is followed by one to all if it has not passed by then. */
+  private static final long HEDGE_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** Each request that a round serves adds this share of the interval, up to the most. */
+  private static final double INTERVALS_PER_REQUEST = 1.0 / 30;
+
+  private static final double MOST_INTERVALS = 2.5;
+
+  /** A lone caller gains nothing by waiting. */
+  private static final double INTERVALS_WHEN_ALONE = 1.0 / 8;
 
   /** A member with this many rounds unanswered is asked only at the pace of resending. */
   private static final int WINDOW = 64;
@@ -39,8 +54,8 @@ final class Barrier {
 
   /** What a barrier tells its owner. */
   interface Listener {
-    /** The round is about to be sent, so it serves whatever has arrived. */
-    void sending();
+    /** The round is about to be sent, so it serves whatever has arrived. Returns how many. */
+    int sending();
 
     /** A round has passed, or fences have arrived, or both. */
     void advanced();
@@ -52,6 +67,8 @@ final class Barrier {
     long cleared;
     long answered;
     long askedAt;
+    int unanswered;
+    boolean chosen = true;
     boolean contradicts;
     long applied;
 
@@ -71,7 +88,14 @@ final class Barrier {
   private long sentAt;
   private long passed;
   private boolean wanted;
+  private long gapNanos;
+  private long timerAt;
   private boolean timerSet;
+  private boolean askAll = true;
+
+  /** The last round that went to every member. */
+  private long sentToAll;
+
   private int fetchingFrom = -1;
   private long fetchingRound;
   private long fetchingAt;
@@ -90,7 +114,7 @@ final class Barrier {
     this.listener = listener;
     intervalNanos = interval.toNanos();
     members = Stream.generate(Member::new).limit(link.members()).toList();
-    sentAt = loop.nanos() - intervalNanos;
+    sentAt = loop.nanos();
   }
 
   void begin(Incarnation from) {
@@ -121,8 +145,13 @@ final class Barrier {
   /** Replaces lost messages, and looks for fences whose notice was lost. */
   void tick() {
     if (loop.nanos() - sentAt >= (passed < sent ? RESEND_NANOS : HEARTBEAT_NANOS)) {
-      request();
+      requestOfAll();
     }
+  }
+
+  private void requestOfAll() {
+    askAll = true;
+    request();
   }
 
   /** Whether a majority's last answers showed fences that differ from the node's. */
@@ -140,28 +169,38 @@ final class Barrier {
   }
 
   private void pump() {
-    if (!wanted || timerSet || incarnation == null) {
+    boolean mayNeedHedge = passed < sent && sentToAll < sent;
+    if (incarnation == null || !(wanted || mayNeedHedge)) {
       return;
     }
-    long early = sentAt + intervalNanos - loop.nanos();
-    if (early <= 0) {
+    long dueAt = sentAt + (wanted ? gapNanos : HEDGE_NANOS);
+    if (dueAt - loop.nanos() <= 0) {
       send(incarnation);
-      return;
+    } else if (!timerSet || dueAt - timerAt < 0) {
+      timerSet = true;
+      timerAt = dueAt;
+      loop.schedule(
+          Duration.ofNanos(dueAt - loop.nanos()),
+          () -> {
+            timerSet &= timerAt != dueAt;
+            pump();
+          });
     }
-    timerSet = true;
-    loop.schedule(
-        Duration.ofNanos(early),
-        () -> {
-          timerSet = false;
-          pump();
-        });
   }
 
   private void send(Incarnation from) {
-    listener.sending();
+    int requests = listener.sending();
+    double intervals =
+        requests <= 1
+            ? INTERVALS_WHEN_ALONE
+            : Math.min(Math.max(1, requests * INTERVALS_PER_REQUEST), MOST_INTERVALS);
+    gapNanos = (long) (intervals * intervalNanos);
+    boolean toAll = askAll || passed < sent;
+    askAll = false;
     wanted = false;
     sent++;
     sentAt = loop.nanos();
+    sentToAll = toAll ? sent : sentToAll;
     BarrierRequest.Builder draft =
         BarrierRequest.newBuilder()
             .setRound(sent)
@@ -175,13 +214,16 @@ final class Barrier {
       Member member = members.get(i);
       if (i == source) {
         link.barrier(i, draft.setMaxFences(MANY_FENCES).build());
-      } else if (sent - member.answered <= WINDOW || sentAt - member.askedAt >= RESEND_NANOS) {
+      } else if ((toAll || member.chosen)
+          && (member.unanswered < WINDOW || sentAt - member.askedAt >= RESEND_NANOS)) {
         link.barrier(i, request);
       } else {
         continue;
       }
       member.askedAt = sentAt;
+      member.unanswered++;
     }
+    pump();
   }
 
   /** The member to ask for many fences now, or -1. One that does not answer loses its turn. */
@@ -210,7 +252,7 @@ final class Barrier {
     long held = fences.position();
     if (reply.getRound() == 0) {
       if (reply.getApplied() > held) {
-        request();
+        requestOfAll();
       }
       return;
     }
@@ -222,6 +264,7 @@ final class Barrier {
     }
     Member member = members.get(number);
     member.answered = Math.max(member.answered, reply.getRound());
+    member.unanswered = 0;
     member.contradicts = !absorb(reply);
     if (member.contradicts) {
       return;
@@ -237,10 +280,13 @@ final class Barrier {
     passed = clearedByMajority();
     if (passed > before) {
       lease.passed(passed);
+      if (before < sentToAll && passed >= sentToAll) {
+        members.forEach(each -> each.chosen = each.cleared >= sentToAll);
+      }
     }
     if (fences.position() > held && lease.lengthMs() > 0) {
       // The acknowledgement waits to hear that this node has the fence.
-      request();
+      requestOfAll();
     }
     if (passed > before || fences.position() > held) {
       listener.advanced();

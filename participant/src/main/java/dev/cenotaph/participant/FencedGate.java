@@ -116,10 +116,12 @@ final class FencedGate implements Gate {
     return result;
   }
 
-  /** Assigns all that has arrived to the round that is about to be sent. */
-  void roundStarting() {
+  /** Assigns all that has arrived to the round that is about to be sent, and counts it. */
+  int roundStarting() {
     roundRequested.set(false);
+    int before = waiting.size();
     collect();
+    return waiting.size() - before;
   }
 
   /** Lets through whatever the barrier, the lease and the node's condition now allow. */

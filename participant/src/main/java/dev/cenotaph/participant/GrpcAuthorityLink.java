@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.HeadRequest;
@@ -35,10 +36,10 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private final List<Member> members;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
 
-  GrpcAuthorityLink(NodeConfig config) {
+  GrpcAuthorityLink(NodeConfig config, NetworkThread thread) {
     members =
         config.cluster().authority().stream()
-            .map(node -> new Member(Channels.peer(config, node.rpc())))
+            .map(node -> new Member(Channels.peer(config, node.rpc(), thread)))
             .toList();
   }
 

@@ -4,6 +4,7 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -28,13 +29,14 @@ public final class LiveParticipant implements AutoCloseable {
 
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
   private final List<Meter> gauges = new ArrayList<>();
+  private final NetworkThread gateThread = new NetworkThread(Participant.GATE_LOOP);
   private final MeterRegistry metrics;
   private final GrpcAuthorityLink link;
   private final Participant participant;
 
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics) {
     this.metrics = metrics;
-    link = new GrpcAuthorityLink(config);
+    link = new GrpcAuthorityLink(config, gateThread);
     Environment env =
         new Environment(
             this::newLoop,
@@ -66,16 +68,19 @@ public final class LiveParticipant implements AutoCloseable {
    */
   @Override
   public void close() {
+    link.close();
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).close();
     }
-    link.close();
     participant.closeFiles();
     gauges.forEach(metrics::remove);
   }
 
   private Loop newLoop(String name) {
-    ThreadLoop loop = new ThreadLoop(name);
+    ThreadLoop loop =
+        name.equals(Participant.GATE_LOOP)
+            ? new ThreadLoop(gateThread.executor())
+            : new ThreadLoop(name);
     loops.add(loop);
     return loop;
   }

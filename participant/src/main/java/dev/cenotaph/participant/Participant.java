@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * the store has called {@link #open}, it serves. A store that replaces its data starts a new one.
  */
 public final class Participant {
+  static final String GATE_LOOP = "gate";
+
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration WHILE_UNREGISTERED = Duration.ofSeconds(1);
@@ -66,7 +68,7 @@ public final class Participant {
     this.identity = identity;
     this.settings = settings;
     this.env = env;
-    loop = env.loops().apply("gate");
+    loop = env.loops().apply(GATE_LOOP);
     bootId = env.random().nextLong();
     fences = new FenceLog(env.fenceDisk(), identity.clusterId());
     spool = new Spool(env.spoolDisk());
@@ -238,8 +240,8 @@ public final class Participant {
   /** Joins the gate and the barrier, each of which needs the other. */
   private final class Wiring implements Barrier.Listener, FencedGate.Node {
     @Override
-    public void sending() {
-      gate.roundStarting();
+    public int sending() {
+      return gate.roundStarting();
     }
 
     @Override

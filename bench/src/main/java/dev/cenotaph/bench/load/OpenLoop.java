@@ -9,13 +9,13 @@ import java.util.concurrent.CompletableFuture;
 /** Sends requests when they are due, from warm-up to the end, however slowly answers come. */
 final class OpenLoop {
   /** Waking for each request would cost more than sending it. Latency includes this delay. */
-  private static final long SHORTEST_SLEEP_US = 250;
+  private static final long SHORTEST_SLEEP_US = 500;
 
   /** A generator that is this far behind at the end stops, and the rate reported shows it. */
   private static final long LONGEST_OVERRUN_US = 5_000_000;
 
   /** The client hands a request to gRPC on the caller's thread, and that is most of its cost. */
-  private static final double REQUESTS_PER_THREAD_S = 10_000;
+  private static final double REQUESTS_PER_THREAD_S = 80_000;
 
   private OpenLoop() {}
 

@@ -33,16 +33,25 @@ public final class Channels {
 
   /** A channel for an app or an operator. Without {@code caPem} it is plain text. */
   public static ManagedChannel client(String address, String token, @Nullable String caPem) {
-    return open(address, token, caPem, null);
+    return open(address, token, caPem, null).build();
   }
 
   /** A channel from one node to another, with mutual TLS if the cluster has TLS. */
   public static ManagedChannel peer(NodeConfig from, String address) {
+    return open(from, address).build();
+  }
+
+  /** The same, on a thread of the caller's. */
+  public static ManagedChannel peer(NodeConfig from, String address, NetworkThread thread) {
+    return thread.carry(open(from, address)).build();
+  }
+
+  private static NettyChannelBuilder open(NodeConfig from, String address) {
     Tls tls = from.tls();
     return open(address, from.token(), tls == null ? null : tls.caPem(), tls);
   }
 
-  private static ManagedChannel open(
+  private static NettyChannelBuilder open(
       String address, String token, @Nullable String caPem, @Nullable Tls own) {
     HostAndPort target = HostAndPort.fromString(address);
     Metadata headers = new Metadata();
@@ -55,8 +64,7 @@ public final class Channels {
         .proxyDetector(any -> null)
         .flowControlWindow(WINDOW_BYTES)
         .maxInboundMessageSize(Limits.MESSAGE_BYTES)
-        .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS)
-        .build();
+        .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS);
   }
 
   private static ChannelCredentials credentials(@Nullable String caPem, @Nullable Tls own) {

@@ -1,0 +1,27 @@
+package dev.cenotaph.client;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps calls of one kind apart, so that each carries more. Not thread-safe. */
+final class Spacing {
+  private final long gapNanos;
+  private long nextAtNanos = System.nanoTime();
+
+  Spacing(Duration gap) {
+    gapNanos = gap.toNanos();
+  }
+
+  /** Runs {@code then} when the next call may go: at once, if the last went long enough ago. */
+  void next(Runnable then) {
+    long now = System.nanoTime();
+    long early = Math.max(0, nextAtNanos - now);
+    nextAtNanos = now + early + gapNanos;
+    if (early == 0) {
+      then.run();
+    } else {
+      CompletableFuture.delayedExecutor(early, TimeUnit.NANOSECONDS, Runnable::run).execute(then);
+    }
+  }
+}
