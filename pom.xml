@@ -16,6 +16,7 @@
   <modules>
     <module>protocol</module>
     <module>core</module>
+    <module>proof</module>
     <module>http</module>
     <module>client</module>
     <module>participant</module>

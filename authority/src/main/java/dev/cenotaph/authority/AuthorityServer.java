@@ -5,6 +5,7 @@ import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
+import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.rpc.ErasuresService;
 import dev.cenotaph.authority.rpc.ParticipationService;
@@ -70,11 +71,12 @@ public final class AuthorityServer implements AutoCloseable {
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
+    ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
     own(
         HttpServer.start(
             node,
             () -> authority.ready() && replication.audit().caughtUp(),
-            api.andThen(new ClusterRoute(config.name(), replication.fence()))));
+            api.andThen(proof).andThen(new ClusterRoute(config.name(), replication.fence()))));
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
         .description("Entries of the fence log that this node has applied")
         .register(node.meters());

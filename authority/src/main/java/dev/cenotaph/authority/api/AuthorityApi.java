@@ -35,8 +35,8 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     new ErasureRoutes(authority).addTo(routes);
     new SubjectRoutes(authority, stores).addTo(routes);
     routes.get("/v1/stores", stores::list, Calls.READERS);
-    routes.get("/v1/audit", new AuditListing(authority, audit), Calls.READERS);
-    routes.get("/v1/subjects/{subject}/export", new Export(authority, stores), Role.OPERATOR);
+    routes.get(
+        "/v1/subjects/{subject}/export", new Export(authority, stores, audit), Role.OPERATOR);
   }
 
   @Override

@@ -7,27 +7,30 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** What the routes share: reading parameters, waiting for answers and writing times. */
-final class Calls {
+public final class Calls {
   static final Role[] READERS = {Role.OPERATOR, Role.AUDITOR};
 
   private Calls() {}
 
   /** Blocks the handler's thread, so that no answer is written on one of the node's own loops. */
-  static <T> T await(CompletableFuture<T> answer) {
+  public static <T> T await(CompletableFuture<T> answer) {
     try {
       return answer.join();
     } catch (CompletionException e) {
@@ -40,8 +43,16 @@ final class Calls {
     return Ids.subject(context.pathParam("subject"));
   }
 
+  /** The erasure that the path names. */
+  public static Erasure erasure(Authority authority, Context context) {
+    Long id = Longs.tryParse(context.pathParam("id"));
+    Optional<Erasure> erasure =
+        id == null || id < 1 ? Optional.empty() : await(authority.erasure(id));
+    return erasure.orElseThrow(() -> new Problem(404, "No erasure has this id"));
+  }
+
   /** The subject that a list is narrowed to, or the empty string. */
-  static String subjectFilter(Context context) {
+  public static String subjectFilter(Context context) {
     String subject = context.queryParam("subject");
     // A filter that cannot be decoded, or is misspelt, must not widen the list to everyone.
     checkArgument(
@@ -51,7 +62,7 @@ final class Calls {
   }
 
   /** Rejects any query parameter other than these. */
-  static void allowParameters(Context context, String... names) {
+  public static void allowParameters(Context context, String... names) {
     List<String> known = List.of(names);
     for (String name : context.queryParamMap().keySet()) {
       checkArgument(
@@ -62,7 +73,7 @@ final class Calls {
     }
   }
 
-  static int limit(Context context) {
+  public static int limit(Context context) {
     String text = context.queryParam("limit");
     Long limit = text == null ? Long.valueOf(Limits.PAGE_ROWS) : Longs.tryParse(text);
     checkArgument(
@@ -73,7 +84,7 @@ final class Calls {
   }
 
   /** The positions in the request's cursor, which are all 0 on the first page. */
-  static long[] cursor(Context context, int positions) {
+  public static long[] cursor(Context context, int positions) {
     String text = context.queryParam("cursor");
     if (text == null || text.isEmpty()) {
       return new long[positions];
@@ -85,12 +96,12 @@ final class Calls {
   }
 
   /** RFC 3339 in UTC, or null for a time that has not come. */
-  static @Nullable String time(long epochMs) {
+  public static @Nullable String time(long epochMs) {
     return epochMs == 0 ? null : Instant.ofEpochMilli(epochMs).toString();
   }
 
   /** Up to {@code limit} acts that follow a position: one subject's, or all if it is empty. */
-  static List<Act> acts(Authority authority, String subject, long afterPosition, int limit) {
+  public static List<Act> acts(Authority authority, String subject, long afterPosition, int limit) {
     if (subject.isEmpty()) {
       return await(authority.acts(afterPosition, limit));
     }

@@ -3,7 +3,6 @@ package dev.cenotaph.authority.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.http.Bodies;
@@ -21,7 +20,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -102,12 +100,7 @@ final class ErasureRoutes {
   }
 
   private void show(Context context) {
-    Long id = Longs.tryParse(context.pathParam("id"));
-    Optional<Erasure> erasure =
-        id == null || id < 1 ? Optional.empty() : Calls.await(authority.erasure(id));
-    Bodies.write(
-        context,
-        ErasureView.of(erasure.orElseThrow(() -> new Problem(404, "No erasure has this id"))));
+    Bodies.write(context, ErasureView.of(Calls.erasure(authority, context)));
   }
 
   private void list(Context context) {

@@ -1,8 +1,11 @@
 package dev.cenotaph.authority.api;
 
+import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Row;
@@ -31,9 +34,11 @@ final class Export implements Handler {
 
   private final Authority authority;
   private final RegisteredStores stores;
+  private final AuditLog audit;
   private final Semaphore running = new Semaphore(MAX_AT_ONCE);
 
-  Export(Authority authority, RegisteredStores stores) {
+  Export(Authority authority, RegisteredStores stores, AuditLog audit) {
+    this.audit = audit;
     this.authority = authority;
     this.stores = stores;
   }
@@ -46,6 +51,9 @@ final class Export implements Handler {
     }
     try {
       SubjectState before = Calls.await(authority.subject(subject));
+      // Before the first row leaves, so an export that cannot be audited does not happen.
+      String by = Routes.caller(context).name();
+      Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
       context.contentType("application/x-ndjson");
       if (!before.getErased()) {
         copyAll(before, context.res().getOutputStream());

@@ -48,7 +48,11 @@ public final class Notes {
     return (subject.isEmpty() ? actions : actionsOn(subject)).after(afterPosition, limit);
   }
 
-  /** Oldest first. */
+  public long lastAction() {
+    return actions.count();
+  }
+
+  /** Oldest first. Only the last still has its private half. */
   public List<SigningKey> keys() {
     return List.copyOf(keys.after(0, Integer.MAX_VALUE).values());
   }
@@ -95,7 +99,10 @@ public final class Notes {
   private void add(NewKey change) {
     if (change.getKey().getNumber() == keys.count() + 1) {
       add(change.getAction());
+      Optional<SigningKey> replaced = keys.last();
       keys.append(change.getKey());
+      replaced.ifPresent(
+          old -> keys.put(old.getNumber(), old.toBuilder().clearPrivateKey().build()));
     }
   }
 
@@ -106,6 +113,11 @@ public final class Notes {
         zones.put(
             part.getNumber(), zones.get(part.getNumber()).map(z -> merge(z, part)).orElse(part));
       }
+      add(
+          Acknowledgement.newBuilder()
+              .setPosition(change.getFencePosition())
+              .setAtMs(change.getCheckpoint().getAtMs())
+              .build());
       checkpoints.append(change.getCheckpoint());
     }
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * What operators ask of any authority node. An answer reflects everything acknowledged before the
@@ -40,6 +41,12 @@ public interface Authority {
 
   /** The erasures and reopenings, of all subjects, that follow a position. At most 1,000. */
   CompletableFuture<List<Act>> acts(long afterPosition, int limit);
+
+  /** The number of entries in the fence log. */
+  CompletableFuture<Long> position();
+
+  /** Tells a listener, which must not block, the highest erasure of each call acknowledged here. */
+  void watchAcknowledgements(LongConsumer listener);
 
   /** Empty if no erasure has the id. */
   CompletableFuture<Optional<Erasure>> erasure(long id);

@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +39,7 @@ final class Operations implements Authority {
 
   private final Access access;
   private final CompletionWaits waits;
+  private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
   private final Custodian custodian;
 
   Operations(Access access, CompletionWaits waits, Custodian custodian) {
@@ -92,7 +95,25 @@ final class Operations implements Authority {
     EraseRequest.Builder request = EraseRequest.newBuilder().addAllSubjects(subjects);
     return access
         .acknowledge(Change.newBuilder().setBy(by).setErase(request).build())
-        .thenApply(outcome -> outcome.getErased().getResultsList());
+        .thenApply(outcome -> announce(outcome.getErased().getResultsList()));
+  }
+
+  private List<EraseResult> announce(List<EraseResult> results) {
+    long highest = results.stream().mapToLong(EraseResult::getErasureId).max().orElse(0);
+    if (highest > 0) {
+      listeners.forEach(listener -> listener.accept(highest));
+    }
+    return results;
+  }
+
+  @Override
+  public void watchAcknowledgements(LongConsumer listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public CompletableFuture<Long> position() {
+    return access.read(View::position);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.v1.SweepReport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,26 @@ final class Records {
 
   Intent intent(long position) {
     return covering(INTENT, 0, position, Intent.parser());
+  }
+
+  /** The intents of consecutive entries, which take one seek however many there are. */
+  List<Intent> intents(long first, int count) {
+    List<Intent> intents = new ArrayList<>(count);
+    if (count > 0) {
+      byte[] start = key(INTENT, 0, first);
+      table.scan(
+          start,
+          (key, value) -> {
+            checkState(
+                Arrays.mismatch(key, 0, PREFIX_BYTES, start, 0, PREFIX_BYTES) < 0,
+                "The table lacks an intent");
+            long covered = Math.min(count, ByteBuffer.wrap(key).getLong(PREFIX_BYTES) - first + 1);
+            Intent intent = Io.call(() -> Intent.parseFrom(value));
+            intents.addAll(Collections.nCopies((int) covered - intents.size(), intent));
+            return intents.size() < count;
+          });
+    }
+    return intents;
   }
 
   void putVerification(int node, long last, Verification verification) {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** A store's entry in the registry, and how far its nodes have got, in shard order. */
 public record StoreStatus(
     String name, Decision registered, @Nullable Decision retired, List<NodeStatus> nodes) {
-  /** Who changed the registry and when, and where the fence log ended then. */
-  public record Decision(String by, long atMs, long position) {}
+  /** Who changed the registry and when, where the fence log ended then, and the revision made. */
+  public record Decision(String by, long atMs, long position, long revision) {}
 
   /**
    * One node's progress.

@@ -86,8 +86,10 @@ public final class View {
   /** Like {@link #fences}, with who asked for each and when. */
   public List<Act> acts(long after, long limit) {
     List<Act> acts = new ArrayList<>();
-    for (Fence fence : fences(after, limit)) {
-      acts.add(act(after + acts.size() + 1, fence));
+    List<Fence> fences = fences(after, limit);
+    List<Intent> intents = completion.records().intents(after + 1, fences.size());
+    for (Fence fence : fences) {
+      acts.add(act(after + acts.size() + 1, fence, intents.get(acts.size())));
     }
     return acts;
   }
@@ -194,7 +196,10 @@ public final class View {
   }
 
   private Act act(long position, Fence fence) {
-    Intent intent = completion.records().intent(position);
+    return act(position, fence, completion.records().intent(position));
+  }
+
+  private static Act act(long position, Fence fence, Intent intent) {
     return new Act(
         position, fence.getSubject(), fence.getGeneration(), intent.getBy(), intent.getAtMs());
   }
@@ -238,6 +243,6 @@ public final class View {
 
   private static Decision decision(Stamp stamp) {
     Intent intent = stamp.getIntent();
-    return new Decision(intent.getBy(), intent.getAtMs(), stamp.getPosition());
+    return new Decision(intent.getBy(), intent.getAtMs(), stamp.getPosition(), stamp.getRevision());
   }
 }

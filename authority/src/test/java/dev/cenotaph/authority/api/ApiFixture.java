@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LocalGroup;
+import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
@@ -86,7 +87,8 @@ final class ApiFixture implements AutoCloseable {
             new AuthorityNode.Loops(loop, loop));
     audit = new AuditLog(refusals, auditGroup, loop);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));
-    port = own(HttpServer.start(node, authority.operations()::ready, api)).port();
+    ProofApi proof = own(new ProofApi("test", authority.operations(), audit));
+    port = own(HttpServer.start(node, authority.operations()::ready, api.andThen(proof))).port();
     while (!authority.operations().ready()) {
       Thread.sleep(10);
     }

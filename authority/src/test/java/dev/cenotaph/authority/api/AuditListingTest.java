@@ -39,11 +39,14 @@ class AuditListingTest extends ApiTest {
     }
     api.authority.operations().retire("documents", "olga").join();
 
+    // The first key is made at its first use, which would otherwise fall between two listings.
+    api.get("/v1/public-key");
+
     List<JsonNode> whole = api.items("/v1/audit?limit=1000");
 
-    assertThat(whole).hasSize(43).doesNotHaveDuplicates();
+    assertThat(whole).hasSize(44).doesNotHaveDuplicates();
     assertThat(column(whole, "type")).contains("store_registered", "store_retired");
-    for (int limit : new int[] {1, 7, 43}) {
+    for (int limit : new int[] {1, 7, 44}) {
       assertThat(api.items("/v1/audit?limit=" + limit)).isEqualTo(whole);
     }
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Ids;
@@ -113,7 +112,8 @@ class CompletionTest extends AuthorityFixture {
     assertThat(erasure(id).getPendingStoresList()).isEmpty();
     assertThat(search(id)).isEqualTo(StoreProgress.newBuilder().setRetired(true).build());
     assertThat(answer(authority.stores()).get(1).retired())
-        .isEqualTo(new StoreStatus.Decision("bob", 1000, 1));
+        .extracting("by", "atMs", "position")
+        .containsExactly("bob", 1000L, 1L);
     assertThat(erasure(erase("b")).getStoresMap()).containsOnlyKeys("ledger");
     assertThatThrownBy(() -> answer(authority.register("search", 1, "bob")))
         .hasCauseInstanceOf(ConflictException.class);

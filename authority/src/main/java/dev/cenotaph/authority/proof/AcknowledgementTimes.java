@@ -1,0 +1,83 @@
+package dev.cenotaph.authority.proof;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.audit.v1.Acknowledgement;
+import dev.cenotaph.authority.audit.v1.Acknowledgements;
+import dev.cenotaph.authority.audit.v1.Note;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/**
+ * Records when erasures were acknowledged, which the command that made them cannot know. Each time
+ * is read after a majority was seen to have applied a position, so it is never too early. If one is
+ * lost with its node, the next that covers the position stands in for it.
+ */
+final class AcknowledgementTimes {
+  static final Duration FLUSH_EVERY = Duration.ofMillis(100);
+
+  private static final int MAX_WAITING = 65_536;
+  private static final int FLUSHES_AWAITED = 5;
+
+  private final AuditLog audit;
+  private final BlockingQueue<Acknowledgement> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
+
+  AcknowledgementTimes(AuditLog audit) {
+    this.audit = audit;
+  }
+
+  /** Notes that a position is acknowledged now. It never blocks, and drops what does not fit. */
+  void acknowledged(long position) {
+    waiting.offer(now(position));
+  }
+
+  /** Blocks until what has been noted is committed. After a failure it is noted again. */
+  synchronized void flush() {
+    List<Acknowledgement> marks = new ArrayList<>();
+    if (waiting.drainTo(marks) > 0) {
+      try {
+        commit(marks);
+      } catch (RuntimeException e) {
+        marks.forEach(waiting::offer);
+        throw e;
+      }
+    }
+  }
+
+  /** Only for a position that the caller has seen a majority apply. Blocks. */
+  long atMs(long position) {
+    Acknowledgement seen = now(position);
+    flush();
+    // The node that acknowledged it may be another, and about to say so.
+    for (int waits = 0; waits < FLUSHES_AWAITED && stored(position).isEmpty(); waits++) {
+      Uninterruptibles.sleepUninterruptibly(FLUSH_EVERY);
+    }
+    return stored(position)
+        .orElseGet(
+            () -> {
+              commit(List.of(seen));
+              return stored(position).orElseThrow();
+            });
+  }
+
+  private Optional<Long> stored(long position) {
+    return Calls.await(audit.latest(state -> state.notes().acknowledgedAtMs(position)));
+  }
+
+  private void commit(List<Acknowledgement> marks) {
+    Acknowledgements.Builder all = Acknowledgements.newBuilder().addAllMarks(marks);
+    Calls.await(audit.submit(Note.newBuilder().setAcknowledgements(all).build()));
+  }
+
+  private static Acknowledgement now(long position) {
+    return Acknowledgement.newBuilder()
+        .setPosition(position)
+        .setAtMs(System.currentTimeMillis())
+        .build();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.cenotaph.authority.proof;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.audit.Notes;
+import dev.cenotaph.authority.audit.v1.Checkpoint;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.proof.ExportCheck.Point;
+import dev.cenotaph.proof.Kind;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the audit trail with its checkpoints. The entries come from this node's disk as they are
+ * now and the checkpoints as they were signed, so an export shows up any change made in between.
+ */
+final class AuditExport implements Handler {
+  private static final int MAX_AT_ONCE = 4;
+
+  private record Header(
+      String cluster, String by, @Nullable String at, Point after, long checkpoint, String hash) {}
+
+  private final String clusterId;
+  private final Trail trail;
+  private final Keys keys;
+  private final Notary notary;
+  private final Semaphore running = new Semaphore(MAX_AT_ONCE);
+
+  AuditExport(String clusterId, Trail trail, Keys keys, Notary notary) {
+    this.clusterId = clusterId;
+    this.trail = trail;
+    this.keys = keys;
+    this.notary = notary;
+  }
+
+  @Override
+  public void handle(Context context) throws IOException {
+    Calls.allowParameters(context, "after");
+    Long after = Longs.tryParse(Objects.requireNonNullElse(context.queryParam("after"), "0"));
+    trail.catchUp();
+    long newest = trail.notes(Notes::lastCheckpoint).getNumber();
+    checkArgument(
+        after != null && after >= 0 && after <= newest,
+        "\"after\" must be a checkpoint's number, from 0 to %s",
+        newest);
+    if (!running.tryAcquire()) {
+      throw new Problem(429, "This node is already running " + MAX_AT_ONCE + " audit exports");
+    }
+    try {
+      export(context, after == 0 ? Checkpoint.getDefaultInstance() : checkpointAfter(after - 1));
+    } finally {
+      running.release();
+    }
+  }
+
+  private void export(Context context, Checkpoint start) throws IOException {
+    String by = Routes.caller(context).name();
+    Action action = Action.of("audit_exported", by).with("after_checkpoint", start.getNumber());
+    Calls.await(trail.audit().record(action));
+    Point end = Notary.pointOf(notary.seal());
+    Header header =
+        new Header(
+            clusterId,
+            by,
+            Calls.time(action.message().getAtMs()),
+            Notary.pointOf(start),
+            end.checkpoint(),
+            end.hash());
+    byte[] signed = keys.signer().sign(Kind.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
+    context.contentType("application/x-ndjson");
+    OutputStream out = new BufferedOutputStream(context.res().getOutputStream(), 1 << 16);
+    writeLine(signed, out);
+    for (Checkpoint at = start; at.getNumber() < end.checkpoint(); ) {
+      at = copyStretchAfter(at, out);
+    }
+    out.flush();
+  }
+
+  private Checkpoint copyStretchAfter(Checkpoint previous, OutputStream out) {
+    Checkpoint next = checkpointAfter(previous.getNumber());
+    for (Log log : Log.values()) {
+      long through = log.sealedBy(next);
+      long reached =
+          trail.visit(log, log.sealedBy(previous), through, entry -> writeLine(entry.line(), out));
+      checkState(
+          reached == through,
+          "The %s log ends at %s, but was signed through %s",
+          log.label,
+          reached,
+          through);
+    }
+    writeLine(next.getSigned().toByteArray(), out);
+    return next;
+  }
+
+  private Checkpoint checkpointAfter(long number) {
+    return trail.notes(notes -> notes.checkpoints(number, 1)).get(0);
+  }
+
+  private static void writeLine(byte[] line, OutputStream out) {
+    Io.run(
+        () -> {
+          out.write(line);
+          out.write('\n');
+        });
+  }
+}

@@ -1,0 +1,110 @@
+package dev.cenotaph.authority.proof;
+
+import com.google.common.collect.Maps;
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.protocol.v1.Aftermath;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.StoreProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what a complete erasure's certificate states, as of now. */
+record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledgements) {
+  private static final String BACKUPS_NOTE =
+      "The backups listed may hold the subject's data until they expire. Nothing is claimed of"
+          + " their contents, or of copies made outside the stores.";
+
+  /**
+   * The signed members.
+   *
+   * @param unconfirmedStores stores that were retired without confirming, before or after the
+   *     request, of whose data nothing is known
+   */
+  record Statement(
+      String cluster,
+      String erasureId,
+      String subject,
+      long generation,
+      String requestedBy,
+      @Nullable String requestedAt,
+      @Nullable String acknowledgedAt,
+      @Nullable String issuedAt,
+      Map<String, StoreEvidence> stores,
+      List<String> unconfirmedStores,
+      RefusedWrites refusedWrites,
+      @Nullable Reopened reopened,
+      String backupsNote) {}
+
+  record Reopened(@Nullable String at, String by) {}
+
+  Statement certify(Erasure erasure) {
+    if (erasure.getPendingStoresCount() > 0) {
+      throw partial(erasure.getPendingStoresList());
+    }
+    long acknowledgedAtMs = acknowledgements.atMs(erasure.getId());
+    Authority authority = trail.authority();
+    Map<String, Aftermath> since =
+        Maps.uniqueIndex(
+            Calls.await(authority.custodian().aftermath(erasure.getId())), Aftermath::getStore);
+    Map<String, StoreEvidence> stores = new TreeMap<>();
+    List<String> unconfirmed = new ArrayList<>();
+    for (StoreStatus store : Calls.await(authority.stores())) {
+      StoreProgress progress = erasure.getStoresMap().get(store.name());
+      Aftermath aftermath = since.getOrDefault(store.name(), Aftermath.getDefaultInstance());
+      if (progress == null) {
+        if (store.retired() != null && store.retired().position() < erasure.getId()) {
+          unconfirmed.add(store.name());
+        }
+        continue;
+      }
+      StoreEvidence evidence = StoreEvidence.of(store, progress, aftermath);
+      stores.put(store.name(), evidence);
+      if (evidence.verified() == null && store.retired() == null) {
+        // Rows were found between the two reads.
+        throw partial(List.of(store.name()));
+      } else if (evidence.verified() == null) {
+        unconfirmed.add(store.name());
+      }
+    }
+    return new Statement(
+        clusterId,
+        Long.toString(erasure.getId()),
+        erasure.getSubject(),
+        erasure.getGeneration(),
+        erasure.getRequestedBy(),
+        Calls.time(erasure.getRequestedAtMs()),
+        Calls.time(acknowledgedAtMs),
+        Calls.time(System.currentTimeMillis()),
+        stores,
+        unconfirmed,
+        refusedWrites(erasure),
+        reopening(erasure),
+        BACKUPS_NOTE);
+  }
+
+  private RefusedWrites refusedWrites(Erasure erasure) {
+    trail.catchUp();
+    return trail
+        .audit()
+        .local()
+        .look(log -> RefusedWrites.of(log, erasure.getSubject(), erasure.getGeneration()));
+  }
+
+  private @Nullable Reopened reopening(Erasure erasure) {
+    return Calls.acts(trail.authority(), erasure.getSubject(), erasure.getId(), 1).stream()
+        .map(act -> new Reopened(Calls.time(act.atMs()), act.by()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Problem partial(List<String> pending) {
+    return new Problem(409, "The erasure is partial; it waits for " + String.join(", ", pending))
+        .with("pending_stores", pending);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.cenotaph.authority.proof;
+
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.audit.AuditEvent;
+import dev.cenotaph.authority.audit.AuditState;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Refusal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes that one erasure has turned away.
+ *
+ * @param countedAll false if the subject has too many refusals to count, so these are at least
+ */
+record RefusedWrites(
+    long count,
+    long replayedRecords,
+    Map<String, Long> byStore,
+    @Nullable String lastAt,
+    boolean countedAll) {
+  private static final int MAX_PAGES = 100;
+
+  static RefusedWrites of(AuditState log, String subject, long tombstone) {
+    Map<String, Long> byStore = new TreeMap<>();
+    long replayed = 0;
+    long lastAtMs = 0;
+    long after = 0;
+    boolean ended = false;
+    for (int pages = 0; pages < MAX_PAGES && !ended; pages++) {
+      List<AuditEvent> page = log.read(subject, after, Limits.PAGE_ROWS);
+      for (AuditEvent event : page) {
+        Refusal refusal = event.refusal();
+        if (isOwedTo(refusal, tombstone)) {
+          replayed += refusal.getReplayedRecords();
+          lastAtMs = Math.max(lastAtMs, refusal.getAtMs());
+          if (refusal.getReplayedRecords() == 0) {
+            byStore.merge(event.store(), 1L, Long::sum);
+          }
+        }
+      }
+      ended = page.size() < Limits.PAGE_ROWS;
+      after = ended ? after : page.get(page.size() - 1).position();
+    }
+    long count = byStore.values().stream().mapToLong(Long::longValue).sum();
+    return new RefusedWrites(count, replayed, byStore, Calls.time(lastAtMs), ended);
+  }
+
+  /** Any write while this tombstone stood, and later ones at a generation that it ended. */
+  private static boolean isOwedTo(Refusal refusal, long tombstone) {
+    long observed = refusal.getObservedGeneration();
+    return refusal.getExpectedGeneration() == tombstone
+        || (refusal.getExpectedGeneration() > tombstone && observed > 0 && observed < tombstone);
+  }
+}

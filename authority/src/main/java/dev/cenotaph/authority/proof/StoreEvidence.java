@@ -1,0 +1,112 @@
+package dev.cenotaph.authority.proof;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.protocol.v1.Aftermath;
+import dev.cenotaph.protocol.v1.HeldBackup;
+import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.Recheck;
+import dev.cenotaph.protocol.v1.RestoreRecord;
+import dev.cenotaph.protocol.v1.StoreProgress;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a certificate says of one store.
+ *
+ * @param verified null unless the store has confirmed, and has not withdrawn that
+ */
+record StoreEvidence(
+    String status,
+    long rowsRemoved,
+    @Nullable Verified verified,
+    @Nullable Retired retired,
+    @Nullable String purgedAt,
+    @Nullable String lastCleanPatrolAt,
+    @Nullable Rechecked lastRecheck,
+    List<Restore> restoresSurvived,
+    List<Lapsed> lapses,
+    List<Backup> backups) {
+  static final String CONFIRMED = "confirmed";
+
+  /** The verifier's own count of the subject's raw rows, beneath the read filter. */
+  private static final String METHOD = "independent_raw_count";
+
+  record Verified(@Nullable String at, long rows, String method, String node, long incarnation) {}
+
+  record Retired(@Nullable String at, String by) {}
+
+  record Rechecked(@Nullable String at, long rows, long incarnation) {}
+
+  record Restore(@Nullable String noticedAt, @Nullable String verifiedAgainAt, long incarnation) {}
+
+  record Lapsed(
+      @Nullable String foundAt, String foundBy, long rows, @Nullable String verifiedAgainAt) {}
+
+  /** Nobody has counted a backup's rows, so none is ever called clean. */
+  record Backup(
+      String id,
+      @Nullable String takenAt,
+      @Nullable String expiresAt,
+      boolean predatesErasure,
+      @Nullable String scrubbedAt) {}
+
+  static StoreEvidence of(StoreStatus store, StoreProgress progress, Aftermath since) {
+    boolean confirmed = progress.getVerifiedAtMs() != 0 && !isLapsed(since);
+    StoreStatus.Decision retired = store.retired();
+    Recheck recheck = since.getRecheck();
+    return new StoreEvidence(
+        confirmed ? CONFIRMED : "retired_unconfirmed",
+        progress.getRowsRemoved(),
+        confirmed
+            ? new Verified(
+                Calls.time(since.getFirstVerifiedAtMs()),
+                0,
+                METHOD,
+                since.getNode(),
+                since.getFirstVerifiedIncarnation())
+            : null,
+        retired == null ? null : new Retired(Calls.time(retired.atMs()), retired.by()),
+        Calls.time(since.getPurgedAtMs()),
+        Calls.time(since.getCleanPatrol().getEndedAtMs()),
+        recheck.hasResult() && recheck.getResult().getError().isEmpty()
+            ? new Rechecked(
+                Calls.time(recheck.getAtMs()),
+                recheck.getResult().getRows(),
+                recheck.getIncarnation())
+            : null,
+        Lists.transform(since.getRestoresList(), StoreEvidence::restore),
+        Lists.transform(since.getLapsesList(), StoreEvidence::lapse),
+        Lists.transform(since.getBackupsList(), StoreEvidence::backup));
+  }
+
+  static boolean isLapsed(Aftermath since) {
+    return since.getLapsesList().stream().anyMatch(lapse -> lapse.getVerifiedAgainAtMs() == 0);
+  }
+
+  private static Restore restore(RestoreRecord restore) {
+    return new Restore(
+        Calls.time(restore.getNoticedAtMs()),
+        Calls.time(restore.getPassedAtMs()),
+        restore.getIncarnation());
+  }
+
+  private static Lapsed lapse(Lapse lapse) {
+    return new Lapsed(
+        Calls.time(lapse.getFoundAtMs()),
+        lapse.getFinder().name().toLowerCase(Locale.ROOT),
+        lapse.getRows(),
+        Calls.time(lapse.getVerifiedAgainAtMs()));
+  }
+
+  private static Backup backup(HeldBackup backup) {
+    return new Backup(
+        backup.getId(),
+        Calls.time(backup.getTakenAtMs()),
+        Calls.time(backup.getExpiresAtMs()),
+        backup.getPredates(),
+        Calls.time(backup.getScrubbedAtMs()));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.cenotaph.proof;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks an audit export in one pass. Its first line is a signed header that names the checkpoints
+ * at both ends, and each stretch of entries is followed by the signed checkpoint that covers it.
+ */
+public final class ExportCheck {
+  /** A place in the chain. */
+  public record Point(long checkpoint, String hash) {
+    /** The place that a checkpoint, or the header of an export, ends at. */
+    public static Point of(JsonNode signed) {
+      return new Point(signed.path("checkpoint").asLong(), signed.path("hash").asText());
+    }
+  }
+
+  /** A whole export. {@code positions} has the last position of each log that it reaches. */
+  public record Result(JsonNode header, long entries, JsonNode positions) {}
+
+  private static final byte[] CHECKPOINT = opening(Kind.CHECKPOINT);
+  private static final byte[] HEADER = opening(Kind.AUDIT_EXPORT);
+
+  private final Lines lines;
+  private final KeyRing keys;
+  private final @Nullable Point witness;
+  private boolean witnessed;
+  private long entries;
+
+  private ExportCheck(InputStream export, KeyRing keys, @Nullable Point witness) {
+    lines = new Lines(export);
+    this.keys = keys;
+    this.witness = witness;
+  }
+
+  /** Whether a file that starts with these bytes claims to be an export. */
+  public static boolean isExport(byte[] start) {
+    return opens(start, HEADER);
+  }
+
+  /** The place where an export, or a file with one checkpoint, ends. Reads only the first line. */
+  public static Point endOf(InputStream earlier, KeyRing keys) throws IOException {
+    byte[] first = new Lines(earlier).next();
+    return Point.of(
+        keys.verify(first == null ? new byte[0] : first, Kind.CHECKPOINT, Kind.AUDIT_EXPORT));
+  }
+
+  /**
+   * Throws {@link NotProvenException} at any gap, edit, reordering, addition or truncation.
+   *
+   * @param witness a place seen earlier, which the chain must pass through
+   */
+  public static Result verify(InputStream export, KeyRing keys, @Nullable Point witness)
+      throws IOException {
+    ExportCheck check = new ExportCheck(export, keys, witness);
+    try {
+      return check.whole();
+    } catch (NotProvenException e) {
+      throw new NotProvenException("line " + check.lines.number() + ": " + e.getMessage());
+    }
+  }
+
+  private Result whole() throws IOException {
+    JsonNode header = keys.verify(line(), Kind.AUDIT_EXPORT);
+    Point end = Point.of(header);
+    Point at = pass(Point.of(header.path("after")));
+    JsonNode last = header;
+    while (at.checkpoint < end.checkpoint) {
+      last = stretchAfter(at);
+      at = pass(Point.of(last));
+    }
+    require(at.equals(end), "the chain does not end where the header says");
+    require(lines.next() == null, "something was added after the last checkpoint");
+    require(witness == null || witnessed, "the export does not reach the earlier checkpoint");
+    return new Result(header, entries, last.path("positions"));
+  }
+
+  /** Reads up to the next checkpoint, and gives it. */
+  private JsonNode stretchAfter(Point previous) throws IOException {
+    long firstLine = lines.number() + 1;
+    Link link = new Link(previous.hash);
+    byte[] line = line();
+    for (; !opens(line, CHECKPOINT); line = line()) {
+      link.add(line);
+      entries++;
+    }
+    JsonNode checkpoint = keys.verify(line, Kind.CHECKPOINT);
+    Point claimed = Point.of(checkpoint);
+    require(
+        claimed.checkpoint == previous.checkpoint + 1,
+        "checkpoint %d follows checkpoint %d".formatted(claimed.checkpoint, previous.checkpoint));
+    require(
+        claimed.hash.equals(link.hash()),
+        "an entry from line %d on was changed, moved, added or removed".formatted(firstLine));
+    return checkpoint;
+  }
+
+  private Point pass(Point point) {
+    if (witness != null && witness.checkpoint == point.checkpoint) {
+      require(witness.equals(point), "the log was rewritten since the earlier checkpoint");
+      witnessed = true;
+    }
+    return point;
+  }
+
+  private byte[] line() throws IOException {
+    byte[] line = lines.next();
+    if (line == null) {
+      throw new NotProvenException("the file is cut short before its last checkpoint");
+    }
+    return line;
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new NotProvenException(otherwise);
+    }
+  }
+
+  /** No entry opens like this, because an entry's type has no dot. */
+  private static byte[] opening(Kind kind) {
+    return ("{\"type\":\"" + kind.type + "\"").getBytes(US_ASCII);
+  }
+
+  private static boolean opens(byte[] line, byte[] opening) {
+    return Arrays.equals(
+        line, 0, Math.min(line.length, opening.length), opening, 0, opening.length);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.cenotaph.proof;
+
+/** What a signed document is. Its type is signed too, so that none can pass for another. */
+public enum Kind {
+  CERTIFICATE("cenotaph.certificate"),
+  CHECKPOINT("cenotaph.checkpoint"),
+  AUDIT_EXPORT("cenotaph.audit_export");
+
+  /** Of every kind, and of the entries in an audit export. */
+  public static final int FORMAT = 1;
+
+  public final String type;
+
+  Kind(String type) {
+    this.type = type;
+  }
+}
