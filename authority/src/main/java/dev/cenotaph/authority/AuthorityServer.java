@@ -6,6 +6,8 @@ import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.proof.ProofApi;
+import dev.cenotaph.authority.recovery.BackupRoute;
+import dev.cenotaph.authority.recovery.SurvivorService;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.rpc.ErasuresService;
 import dev.cenotaph.authority.rpc.ParticipationService;
@@ -67,6 +69,7 @@ public final class AuthorityServer implements AutoCloseable {
             List.of(
                 replication.service(),
                 new PeerService(logic),
+                new SurvivorService(config, replication),
                 new ParticipationService(logic, audit::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
@@ -76,7 +79,9 @@ public final class AuthorityServer implements AutoCloseable {
         HttpServer.start(
             node,
             () -> authority.ready() && replication.audit().caughtUp(),
-            api.andThen(proof).andThen(new ClusterRoute(config.name(), replication.fence()))));
+            api.andThen(proof)
+                .andThen(new ClusterRoute(config.name(), replication.fence()))
+                .andThen(new BackupRoute(config, replication))));
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
         .description("Entries of the fence log that this node has applied")
         .register(node.meters());

@@ -61,6 +61,9 @@ final class Barrier {
     void advanced();
 
     void superseded();
+
+    /** The authority has been recovered since this node last called Start. */
+    void recovered();
   }
 
   private static final class Member {
@@ -87,6 +90,10 @@ final class Barrier {
   private long sent;
   private long sentAt;
   private long passed;
+
+  /** Answers to earlier rounds were for another era. */
+  private long eraRound;
+
   private boolean wanted;
   private long gapNanos;
   private long timerAt;
@@ -120,6 +127,14 @@ final class Barrier {
   void begin(Incarnation from) {
     incarnation = from;
     link.listen((reply, member) -> loop.execute(() -> receive(member, reply)));
+    request();
+  }
+
+  /** Goes on after {@link #end}, in a new era. */
+  void rejoin(Incarnation from) {
+    incarnation = from;
+    eraRound = nextRound();
+    members.forEach(member -> member.owed = null);
     request();
   }
 
@@ -255,6 +270,12 @@ final class Barrier {
         requestOfAll();
       }
       return;
+    }
+    if (reply.getRound() < eraRound) {
+      return;
+    }
+    if (reply.getStanding() == Standing.RECOVERED) {
+      listener.recovered();
     }
     if (reply.getStanding() == Standing.SUPERSEDED) {
       listener.superseded();

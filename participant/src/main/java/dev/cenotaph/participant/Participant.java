@@ -1,10 +1,14 @@
 package dev.cenotaph.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
@@ -29,6 +33,9 @@ public final class Participant {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration WHILE_UNREGISTERED = Duration.ofSeconds(1);
+
+  /** A process that rejoins may go on as its node, but must not depose another. */
+  private static final long NO_INCARNATION = -1;
 
   /** A recent view of the node, for people and metrics. */
   public record Status(
@@ -116,6 +123,21 @@ public final class Participant {
     return status;
   }
 
+  /** This process, and up to {@code limit} of its fences, for a recovery. Any thread may call. */
+  public FenceCopyReply fenceCopy(long after, long limit) {
+    LogHead head = fences.head();
+    long from = Math.min(after, head.getPosition());
+    long through = Math.min(from + limit, head.getPosition());
+    return FenceCopyReply.newBuilder()
+        .setFrom(Incarnation.newBuilder().setNode(identity.node()).setNumber(status.incarnation()))
+        .setBootId(bootId)
+        .setHead(head)
+        .addAllFences(fences.read(from + 1, through))
+        .setThrough(fences.headAt(through))
+        .setLeaseMs(lease.lengthMs())
+        .build();
+  }
+
   long heldBytes() {
     return gate.heldBytes();
   }
@@ -170,8 +192,7 @@ public final class Participant {
   private void resume(Positions own, StartReply record) {
     standing = Standing.CURRENT;
     incarnation = record.getIncarnation();
-    Incarnation self =
-        Incarnation.newBuilder().setNode(identity.node()).setNumber(incarnation).build();
+    Incarnation self = self(record);
     Receipts receipts = new Receipts(loop, env.link(), calls, self, this::stand);
     saga = new Saga(identity, fences, tools, receipts, env.loops(), this::advance);
     saga.resume(own, record);
@@ -179,6 +200,38 @@ public final class Participant {
     lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     barrier.begin(self);
     advance();
+  }
+
+  /** Serves nothing until the saga has compared its progress with the recovered authority's. */
+  private void rejoin() {
+    stand(Standing.RECOVERED);
+    StartRequest request =
+        StartRequest.newBuilder()
+            .setClusterId(identity.clusterId())
+            .setNode(identity.node())
+            .setBootId(bootId)
+            .setReplaces(NO_INCARNATION)
+            .build();
+    calls.call(
+        member -> env.link().start(member, request),
+        record -> {
+          standing = record.getStanding();
+          if (standing == Standing.CURRENT) {
+            incarnation = record.getIncarnation();
+            requireNonNull(saga).rejoin(record, self(record));
+            divergence.judge(fences.position(), record.getHead());
+            barrier.rejoin(self(record));
+          }
+          advance();
+        });
+  }
+
+  private Incarnation self(StartReply record) {
+    return Incarnation.newBuilder()
+        .setNode(identity.node())
+        .setNumber(record.getIncarnation())
+        .setEra(record.getEra())
+        .build();
   }
 
   private void stand(Standing now) {
@@ -220,7 +273,11 @@ public final class Participant {
 
   private Condition assess() {
     if (standing != Standing.CURRENT) {
-      return standing == Standing.SUPERSEDED ? Condition.SUPERSEDED : Condition.UNREGISTERED;
+      return switch (standing) {
+        case SUPERSEDED -> Condition.SUPERSEDED;
+        case RECOVERED -> Condition.STARTING;
+        default -> Condition.UNREGISTERED;
+      };
     }
     if (divergence.diverged()) {
       return Condition.DIVERGED;
@@ -247,6 +304,11 @@ public final class Participant {
     @Override
     public void advanced() {
       advance();
+    }
+
+    @Override
+    public void recovered() {
+      rejoin();
     }
 
     @Override

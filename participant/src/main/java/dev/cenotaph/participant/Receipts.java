@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SweepReport;
+import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -17,13 +18,14 @@ import java.util.function.Consumer;
 final class Receipts {
   private static final int REPORTS_PER_RECEIPT = 10_000;
   private static final int ERROR_CHARS = 200;
+  private static final Duration WHILE_REJOINING = Duration.ofMillis(200);
 
   private final Loop loop;
   private final AuthorityLink link;
   private final AuthorityCalls calls;
-  private final Incarnation from;
   private final Consumer<Standing> answered;
   private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
+  private Incarnation from;
   private Positions verified = Positions.NONE;
   private long verifiedAtMs;
   private long sequence;
@@ -73,7 +75,7 @@ final class Receipts {
       return;
     }
     Receipt.Builder next =
-        Receipt.newBuilder().setFrom(from).setSequence(++sequence).setVerifiedAtMs(verifiedAtMs);
+        Receipt.newBuilder().setSequence(++sequence).setVerifiedAtMs(verifiedAtMs);
     while (next.getReportsCount() < REPORTS_PER_RECEIPT && !reports.isEmpty()) {
       next.addReports(reports.pollFirstEntry().getValue());
     }
@@ -85,9 +87,22 @@ final class Receipts {
     verified = verified.minus(confirmed);
     Receipt receipt = next.setVerified(confirmed.toMessage()).build();
     inFlight = true;
+    send(receipt);
+  }
+
+  void speakAs(Incarnation rejoined) {
+    from = rejoined;
+  }
+
+  private void send(Receipt receipt) {
     calls.call(
-        member -> link.confirm(member, receipt),
+        member -> link.confirm(member, receipt.toBuilder().setFrom(from).build()),
         reply -> {
+          if (reply.getStanding() == Standing.RECOVERED) {
+            // The next barrier gets the same answer, and has the node rejoin.
+            loop.schedule(WHILE_REJOINING, () -> send(receipt));
+            return;
+          }
           // After any other answer this incarnation is finished, and sends no more.
           inFlight = reply.getStanding() != Standing.CURRENT;
           answered.accept(reply.getStanding());

@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,12 +99,25 @@ final class Saga {
     Positions confirmed = Positions.from(record.getConfirmed());
     progress = own;
     taken = own.intersect(confirmed);
-    quarantine = confirmed.plus(Positions.range(1, record.getRegisteredAt())).minus(own);
+    quarantine = owed(record).minus(own);
     savedAt = loop.nanos();
     if (quarantined()) {
       LOG.warn(
           "This node's data predates {} fences; it sweeps before it serves", quarantine.size());
     }
+  }
+
+  /** Verifies again what a recovered authority has forgotten, as a restart would. */
+  void rejoin(StartReply record, Incarnation self) {
+    Positions confirmed = Positions.from(record.getConfirmed());
+    taken = taken.minus(progress.minus(confirmed));
+    quarantine = quarantine.plus(owed(record).minus(progress));
+    receipts.speakAs(self);
+  }
+
+  /** What the node's data must have been swept of before it serves. */
+  private static Positions owed(StartReply record) {
+    return Positions.from(record.getConfirmed()).plus(Positions.range(1, record.getRegisteredAt()));
   }
 
   boolean quarantined() {

@@ -4,6 +4,8 @@ import com.google.common.io.Closer;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.participant.rpc.FenceCopyService;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.store.api.StoreApi;
 import dev.cenotaph.store.data.Fencing;
@@ -14,6 +16,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Puts a store node together with its gRPC and HTTP servers. */
 public final class StoreServer {
@@ -23,14 +26,20 @@ public final class StoreServer {
   public static Closeable start(Node node) throws IOException {
     Closer closer = Closer.create();
     try {
+      AtomicReference<Participant> newest = new AtomicReference<>();
       Fencing.Starter fencing =
-          engine -> Fencing.of(new LiveParticipant(node.config(), engine, node.meters()));
+          engine -> {
+            LiveParticipant live = new LiveParticipant(node.config(), engine, node.meters());
+            newest.set(live.participant());
+            return Fencing.of(live);
+          };
       StoreNode store = closer.register(new StoreNode(node.config(), Tuning.DEFAULT, fencing));
       StoreMeters.bind(store, node.meters());
       StoreApi api = new StoreApi(store, node);
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
+      services.add(new FenceCopyService(node.config().cluster(), newest::get));
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.audit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.StoredAction;
 import dev.cenotaph.protocol.Ids;
 import java.util.Set;
@@ -49,6 +51,11 @@ public record Action(StoredAction message) {
   /** Of all actions of this type with this key, from any node, only the first is stored. */
   public Action once(String key) {
     return new Action(message.toBuilder().setId(message.getType() + "/" + key).build());
+  }
+
+  /** The audit group's command that stores this action. */
+  public ByteString command() {
+    return AuditCommands.encode(Note.newBuilder().setAction(message).build());
   }
 
   private static void checkName(String name) {

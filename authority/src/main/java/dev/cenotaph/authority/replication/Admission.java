@@ -67,6 +67,11 @@ final class Admission {
     }
   }
 
+  /** Stands in for a poll, in a boot that a recovery found waiting. Any thread may call. */
+  void admit(LogPosition recovered) {
+    found.set(Optional.of(new Floor(recovered.term(), recovered)));
+  }
+
   private void poll() {
     Poll poll = gate.beginPoll(lastAtStart);
     Polls.decide(

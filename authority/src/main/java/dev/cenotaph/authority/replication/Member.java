@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.replication;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +12,7 @@ import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,7 @@ final class Member implements Group, AutoCloseable {
   private final ScheduledExecutorService timer;
 
   private volatile @Nullable RatisServer server;
+  private volatile @Nullable Admission admission;
   private volatile boolean caughtUp;
   private volatile boolean leaderSeen;
   private volatile boolean closing;
@@ -62,8 +65,9 @@ final class Member implements Group, AutoCloseable {
   void start() throws IOException {
     RatisServer started = RatisServer.start(seat, machine, gate, applied);
     server = started;
-    Admission admission = new Admission(seat, gate, started, peers, bootId);
-    every(TICK_MS, () -> tick(started, admission));
+    Admission polling = new Admission(seat, gate, started, peers, bootId);
+    admission = polling;
+    every(TICK_MS, () -> tick(started, polling));
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
   }
 
@@ -89,6 +93,22 @@ final class Member implements Group, AutoCloseable {
   public boolean leads() {
     RatisServer running = server;
     return running != null && running.leads();
+  }
+
+  boolean started() {
+    return admission != null;
+  }
+
+  boolean polled() {
+    return gate.polled();
+  }
+
+  void admit(LogPosition recovered) {
+    requireNonNull(admission).admit(recovered);
+  }
+
+  void saveTo(Path raft) throws IOException {
+    requireNonNull(server).saveTo(raft.resolve(seat.group()));
   }
 
   CompletableFuture<ByteString> commitHere(ByteString command) {

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -85,7 +86,7 @@ final class RatisMachine extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     ByteString command = bytes(entry.getStateMachineLogEntry().getLogData());
     CompletableFuture<Message> answer = new CompletableFuture<>();
@@ -122,6 +123,14 @@ final class RatisMachine extends BaseStateMachine {
     bytesSinceSnapshot = 0;
     orHalt("take a snapshot", () -> snapshots.take(machine, lastSnapshot, previous));
     return previous.index();
+  }
+
+  /** Saves the state, between two commands, in the layout of a group's folder. */
+  synchronized void saveTo(Path folder) throws IOException {
+    if (installing) {
+      throw new IOException("The " + seat.group() + " group is loading a snapshot; try again");
+    }
+    new Snapshots(folder).replace(machine, applied.position());
   }
 
   /** Whether a leader may begin to send a snapshot: not while the last one is being loaded. */

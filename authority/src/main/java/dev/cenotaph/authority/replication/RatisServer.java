@@ -81,7 +81,8 @@ final class RatisServer implements AutoCloseable {
     RatisServer started = new RatisServer(server, groupId, machine);
     server.leaderElectionManagement(
         LeaderElectionManagementRequest.newPause(started.clientId, server.getId(), groupId, 0));
-    started.followFrom(0);
+    // A recovered snapshot is of a term that the member has never been in.
+    started.followFrom(started.last().term());
     return started;
   }
 
@@ -97,7 +98,7 @@ final class RatisServer implements AutoCloseable {
     }
   }
 
-  private static Path claimFolder(Seat seat) throws IOException {
+  static Path claimFolder(Seat seat) throws IOException {
     Path stamp = seat.folder().resolve("format");
     String expected = "format " + FORMAT + " of cluster " + seat.config().cluster().id();
     if (!Files.exists(stamp)) {
@@ -176,6 +177,10 @@ final class RatisServer implements AutoCloseable {
         ((GrpcServicesImpl) server.getServerRpc()).getProxies().resetProxy(peer.getId());
       }
     }
+  }
+
+  void saveTo(Path folder) throws IOException {
+    machine.saveTo(folder);
   }
 
   long term() {

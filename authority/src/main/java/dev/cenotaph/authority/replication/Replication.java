@@ -4,12 +4,13 @@ import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
 import dev.cenotaph.protocol.config.NodeConfig;
 import io.grpc.BindableService;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 
 /** An authority node's membership of the fence group and the audit group. */
 public final class Replication implements AutoCloseable {
-  private static final String FENCE = "fence";
-  private static final String AUDIT = "audit";
+  public static final String FENCE = "fence";
+  public static final String AUDIT = "audit";
 
   private final Member fence;
   private final Member audit;
@@ -25,6 +26,11 @@ public final class Replication implements AutoCloseable {
     this.audit = new Member(new Seat(config, AUDIT, 1, snapshots), audit);
     service =
         new MembersService(Seat.othersOf(config), Map.of(FENCE, this.fence, AUDIT, this.audit));
+  }
+
+  /** Holds a folder for each group, and so all that the node must not lose. */
+  public static Path folder(NodeConfig config) {
+    return Path.of(config.self().dataDir(), "raft").toAbsolutePath().normalize();
   }
 
   public Group fence() {
@@ -44,6 +50,30 @@ public final class Replication implements AutoCloseable {
   public void start() throws IOException {
     fence.start();
     audit.start();
+  }
+
+  public boolean started() {
+    return fence.started() && audit.started();
+  }
+
+  /** Whether both start-up gates have kept this node out of Raft so far. */
+  public boolean waiting() {
+    return !fence.polled() && !audit.polled();
+  }
+
+  /** Gives both gates a recovery's snapshot as their floor. Only once started. */
+  public void admit(LogPosition recovered) {
+    fence.admit(recovered);
+    audit.admit(recovered);
+  }
+
+  /**
+   * Saves both machines as {@link StoppedGroup} reads them. The audit group goes first, so that the
+   * fence log holds every entry that an event speaks of.
+   */
+  public void saveTo(Path raft) throws IOException {
+    audit.saveTo(raft);
+    fence.saveTo(raft);
   }
 
   @Override

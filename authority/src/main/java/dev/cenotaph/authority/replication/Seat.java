@@ -22,7 +22,7 @@ record Seat(NodeConfig config, String group, int slot, SnapshotInterval snapshot
   }
 
   Path folder() {
-    return Path.of(config.self().dataDir(), "raft", group).toAbsolutePath().normalize();
+    return Replication.folder(config).resolve(group);
   }
 
   Set<String> others() {

@@ -75,6 +75,13 @@ final class Snapshots implements StateMachineStorage {
     }
   }
 
+  /** Saves the machine's state as the only snapshot, where there may have been none. */
+  void replace(Machine machine, LogPosition position) throws IOException {
+    DurableFiles.createFolder(root);
+    recoverSwap();
+    take(machine, position, position);
+  }
+
   /** Drops what earlier attempts to receive a snapshot left. */
   void clearIncoming() throws IOException {
     delete(incoming);

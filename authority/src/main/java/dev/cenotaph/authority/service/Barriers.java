@@ -43,7 +43,9 @@ public final class Barriers {
     if (!replica.group().caughtUp()) {
       return Optional.empty();
     }
-    if (leases.answering(request, replica) && leases.holdingBack()) {
+    // An answer that sends a node back to Start gives no lease, and its report counts for none.
+    boolean mayLease = replica.read(view -> !view.recoveredSince(request.getFrom())).orElse(true);
+    if (mayLease && leases.answering(request, replica) && leases.holdingBack()) {
       reported.run();
     }
     return replica.read(view -> reply(view, request));

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
@@ -58,6 +59,7 @@ public final class FenceState {
   private Registry registry;
   private ImmutableSortedMap<String, Integer> longestLeasesMs;
   private long revision;
+  private Era era;
   private volatile View view;
 
   /** The empty state, on an empty log and table. */
@@ -82,6 +84,7 @@ public final class FenceState {
     summary.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
     longestLeasesMs = ImmutableSortedMap.copyOf(summary.getLongestLeasesMsMap());
     revision = summary.getRevision();
+    era = new Era(summary.getRecovered());
     view = newView();
   }
 
@@ -99,6 +102,7 @@ public final class FenceState {
         .putAllDirectives(orders.byStore())
         .setLapses(custody.lapses())
         .setRechecks(rechecks)
+        .setRecovered(era.began())
         .addAllStores(registry.stores())
         .addAllNodes(nodes.stream().map(NodeState::toMessage).toList())
         .build();
@@ -135,6 +139,11 @@ public final class FenceState {
       case RETIRE -> retire(change.getRetire(), intent);
       case PURGE -> purge(change.getPurge());
       case RECHECK -> recheck(change.getRecheck());
+      case RECOVERED -> {
+        append(change.getRecovered().getFencesList(), intent);
+        yield Outcome.newBuilder();
+      }
+      case RECOVER -> recover(change.getRecover(), intent);
       case KIND_NOT_SET ->
           throw new IllegalStateException("A command was written by a later release");
     };
@@ -230,13 +239,17 @@ public final class FenceState {
         .setIncarnation(node.incarnation())
         .setConfirmed(node.confirmed().toMessage())
         .setCustody(node.kept().record())
-        .setRegisteredAt(member.store().getRegistered().getPosition());
+        .setEra(era.number())
+        .setRegisteredAt(Math.max(member.store().getRegistered().getPosition(), era.position()));
   }
 
   private Standing confirm(Receipt receipt, long atMs) {
     Member member = registry.member(receipt.getFrom().getNode());
     if (member == null || member.store().hasRetired()) {
       return Standing.UNREGISTERED;
+    }
+    if (era.follows(receipt.getFrom())) {
+      return Standing.RECOVERED;
     }
     NodeState node = nodes.get(member.number());
     if (node.incarnation() == 0 || receipt.getFrom().getNumber() != node.incarnation()) {
@@ -330,6 +343,18 @@ public final class FenceState {
     return Outcome.newBuilder().setRecheck(order.clearShard());
   }
 
+  private Outcome.Builder recover(Recover recover, Intent intent) {
+    revision = recover.getRevision();
+    rechecks = revision;
+    registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
+    era = new Era(stamp(intent));
+    Era.seat(recover.getRunningList(), registry, nodes);
+    Map<String, Integer> leases = new TreeMap<>(longestLeasesMs);
+    recover.getLeasesMsMap().forEach((node, leaseMs) -> leases.merge(node, leaseMs, Math::max));
+    longestLeasesMs = ImmutableSortedMap.copyOf(leases);
+    return Outcome.newBuilder();
+  }
+
   private Stamp stamp(Intent intent) {
     return Stamp.newBuilder()
         .setIntent(intent)
@@ -345,7 +370,8 @@ public final class FenceState {
         new Completion(registry, List.copyOf(nodes), records),
         longestLeasesMs,
         orders.byStore(),
-        custody.lapses());
+        custody.lapses(),
+        era);
   }
 
   private static Fence fence(String subject, long generation) {

@@ -45,6 +45,12 @@ record NodeState(
     return new NodeState(incarnation + 1, newBootId, 0, lastReceiptAtMs, progress, kept);
   }
 
+  /** Takes a process that is already running for the newest incarnation. */
+  NodeState adopted(long itsIncarnation, long itsBootId) {
+    return new NodeState(
+        Math.max(incarnation, itsIncarnation), itsBootId, 0, lastReceiptAtMs, progress, kept);
+  }
+
   NodeState confirmed(long newSequence, long atMs, Positions verified) {
     return new NodeState(incarnation, bootId, newSequence, atMs, progress.plus(verified), kept);
   }

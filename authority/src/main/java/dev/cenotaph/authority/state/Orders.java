@@ -31,10 +31,16 @@ final class Orders {
     Directives.Builder next = old.toBuilder();
     edit.accept(next);
     if (!next.build().equals(old)) {
-      Map<String, Directives> changed = new TreeMap<>(byStore);
-      changed.put(store, next.setVersion(old.getVersion() + 1).build());
-      byStore = ImmutableSortedMap.copyOf(changed);
+      put(store, next.setVersion(old.getVersion() + 1));
     }
+  }
+
+  /** Gives a store's directives a version above any that its nodes have from a lost state. */
+  void leap(String store, long version) {
+    put(
+        store,
+        byStore.getOrDefault(store, Directives.getDefaultInstance()).toBuilder()
+            .setVersion(version));
   }
 
   /** Replaces any earlier order for the same erasure, whose caller the new answer serves too. */
@@ -51,6 +57,12 @@ final class Orders {
 
   void recheckAnswered(String store, long number) {
     change(store, directives -> drop(directives, order -> order.getNumber() == number));
+  }
+
+  private void put(String store, Directives.Builder directives) {
+    Map<String, Directives> changed = new TreeMap<>(byStore);
+    changed.put(store, directives.build());
+    byStore = ImmutableSortedMap.copyOf(changed);
   }
 
   private static void drop(Directives.Builder directives, Predicate<RecheckOrder> unwanted) {

@@ -39,6 +39,7 @@ public final class View {
   private final Map<String, Integer> longestLeasesMs;
   private final Map<String, Directives> directives;
   private final long lapses;
+  private final Era era;
 
   View(
       long revision,
@@ -46,7 +47,9 @@ public final class View {
       Completion completion,
       Map<String, Integer> longestLeasesMs,
       Map<String, Directives> directives,
-      long lapses) {
+      long lapses,
+      Era era) {
+    this.era = era;
     this.directives = directives;
     this.lapses = lapses;
     this.longestLeasesMs = longestLeasesMs;
@@ -115,6 +118,10 @@ public final class View {
     return completion.isComplete(position, subject);
   }
 
+  public boolean recoveredSince(Incarnation from) {
+    return era.follows(from);
+  }
+
   public Standing standing(Incarnation from) {
     Member member = completion.registry().member(from.getNode());
     if (member == null) {
@@ -123,6 +130,10 @@ public final class View {
     }
     if (member.store().hasRetired()) {
       return Standing.UNREGISTERED;
+    }
+    if (from.getEra() != era.number()) {
+      // Numbers of different eras cannot be compared.
+      return recoveredSince(from) ? Standing.RECOVERED : Standing.CURRENT;
     }
     return from.getNumber() < completion.nodes().get(member.number()).incarnation()
         ? Standing.SUPERSEDED

@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
@@ -37,6 +38,17 @@ public final class Callers implements ServerInterceptor {
     if (caller == null || !Set.of(roles).contains(caller.role())) {
       throw Status.PERMISSION_DENIED
           .withDescription("This call needs a token with one of the roles " + List.of(roles))
+          .asRuntimeException();
+    }
+    return caller;
+  }
+
+  /** Like {@link #require}, for a call that only an authority node may make. Gives its name. */
+  public static String requireAuthority(ClusterMap cluster) {
+    String caller = require(Role.NODE).name();
+    if (cluster.authority().stream().noneMatch(node -> node.name().equals(caller))) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Only an authority node may call this")
           .asRuntimeException();
     }
     return caller;

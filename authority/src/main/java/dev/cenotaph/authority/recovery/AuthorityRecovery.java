@@ -1,0 +1,202 @@
+package dev.cenotaph.authority.recovery;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.io.Closer;
+import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.http.NodeLock;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the authority on one stopped node, from the surviving disks, a backup if there is one,
+ * and the stores' copies of the fence log. The steps are {@link #prepare}, {@link #commit}, the
+ * node's start, and {@link #admit}. Only the commit changes anything; to be cut short at any point
+ * is safe, and so is beginning again.
+ */
+public final class AuthorityRecovery implements Closeable {
+  /** More terms, entries or revisions than a lost node can be ahead of the survivors. */
+  private static final long LEAP = 1L << 40;
+
+  /**
+   * A leap's worth every 12 days, so that a recovery also outranks one that it knows nothing of.
+   */
+  private static final long NUMBERS_PER_MS = 1000;
+
+  /**
+   * What the operator asked for.
+   *
+   * @param lost nodes of either kind that are gone for good
+   * @param overruled nodes, or "backup", whose fence logs are not to be followed
+   */
+  public record Order(
+      String by, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled) {}
+
+  private record Prepared(
+      Witnesses.Survey survey, Image state, Image audit, LogPosition position) {}
+
+  private final NodeConfig config;
+  private final Order order;
+  private final Witnesses witnesses;
+  private final Closer onDisk = Closer.create();
+  private @Nullable Prepared prepared;
+
+  public AuthorityRecovery(NodeConfig config, Order order) {
+    checkArgument(config.self().store() == null, "%s is no authority node", config.name());
+    checkArgument(!order.lost.contains(config.name()), "%s cannot be lost", config.name());
+    this.config = config;
+    this.order = order;
+    witnesses = new Witnesses(config, order.lost);
+  }
+
+  /** Runs every check, and builds the new state aside. */
+  public Report prepare() throws IOException {
+    onDisk.register(NodeLock.acquire(config));
+    Witnesses.Survey survey = witnesses.survey();
+    Images images = onDisk.register(new Images(config));
+    images.addOwnDisk();
+    survey.members().keySet().forEach(member -> images.addSurvivor(member, witnesses));
+    Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
+    if (images.all().stream().noneMatch(this::followed)) {
+      images.addEmpty();
+    }
+    List<Chain> copies = ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores()));
+    checkNames(images.all(), copies);
+    List<Image> candidates = images.all().stream().filter(this::followed).toList();
+    Image state =
+        Collections.max(
+            candidates,
+            comparingLong(Image::length).thenComparingLong(image -> image.view().revision()));
+    Image audit = Collections.max(candidates, comparingLong(Image::auditIndex));
+    long highest = images.all().stream().mapToLong(Image::highestNumber).max().orElseThrow();
+    long number = Math.max(highest, System.currentTimeMillis() * NUMBERS_PER_MS) + LEAP;
+
+    long kept = state.length();
+    Chain longest = mergeFences(state, copies);
+    restoreRegistry(state, survey, Recover.newBuilder().setRevision(number));
+    Report report =
+        new Report(
+            state.name(),
+            audit.name(),
+            longest.name(),
+            kept,
+            state.length() - kept,
+            backupTakenAtMs);
+    audit.record(report.toAction(order));
+    prepared = new Prepared(survey, state, audit, new LogPosition(number, number));
+    return report;
+  }
+
+  /** Makes the prepared state the node's, and lets go of its folders. */
+  public void commit() throws IOException {
+    Prepared ready = prepared();
+    if (!witnesses.survey().sameAs(ready.survey)) {
+      throw new RecoveryRefusedException("a node restarted or took a fence meanwhile; try again");
+    }
+    // The audit log goes first, so that no crash can leave a recovery without its record.
+    ready.audit.seedAudit(config, ready.position);
+    ready.state.seedFences(config, ready.position);
+    onDisk.close();
+  }
+
+  /**
+   * Lets the node, once started, and the surveyed ones through their gates without a word from the
+   * lost. None has taken part in anything since the new state began, so none has forgotten any.
+   */
+  public void admit() throws InterruptedException {
+    Prepared ready = prepared();
+    witnesses.admit(config.name(), witnesses.awaitOwnBoot(), ready.position);
+    ready.survey.members().forEach((name, boot) -> witnesses.admit(name, boot, ready.position));
+  }
+
+  private boolean followed(Chain copy) {
+    return !order.overruled.contains(copy.name());
+  }
+
+  /** The registry may list nodes that the configuration lacks, and those hold fences too. */
+  private void checkNames(List<Image> images, List<Chain> copies) {
+    Set<String> known = new HashSet<>();
+    config.cluster().nodes().stream().map(NodeSpec::name).forEach(known::add);
+    List<String> problems = new ArrayList<>();
+    for (Image image : images) {
+      for (StoreStatus store : image.view().stores()) {
+        for (StoreStatus.NodeStatus node : store.nodes()) {
+          if (store.retired() == null
+              && known.add(node.name())
+              && !order.lost.contains(node.name())) {
+            problems.add(node.name() + " is registered but not configured; add it, or use --lost");
+          }
+        }
+      }
+    }
+    order.lost.forEach(name -> checkArgument(known.contains(name), "No node is named %s", name));
+    Set<String> read = Maps.uniqueIndex(copies, Chain::name).keySet();
+    order.overruled.forEach(
+        name -> checkArgument(read.contains(name), "Only %s can be overruled, not %s", read, name));
+    RecoveryRefusedException.throwIfAny(problems);
+  }
+
+  /** Returns the copy that went furthest. */
+  private Chain mergeFences(Image state, List<Chain> copies) {
+    Chain longest = Merge.longest(copies.stream().filter(this::followed).toList());
+    Merge.extend(state, longest);
+    Map<Chain, Long> overruled =
+        Maps.toMap(Iterables.filter(copies, copy -> !followed(copy)), state::sharedWith);
+    overruled.forEach((copy, shared) -> Merge.eraseAgain(state, copy, shared));
+    return longest;
+  }
+
+  /** A store that the state never heard of becomes pending for every erasure still open in it. */
+  private void restoreRegistry(Image state, Witnesses.Survey survey, Recover.Builder recover) {
+    Set<String> registered = Maps.uniqueIndex(state.view().stores(), StoreStatus::name).keySet();
+    for (StoreSpec store : config.cluster().stores()) {
+      if (!registered.contains(store.name())) {
+        Register.Builder register =
+            Register.newBuilder().setStore(store.name()).setShards(store.shards());
+        state.apply(Change.newBuilder().setBy(order.by).setRegister(register));
+      }
+      if (store.lease() != null) {
+        int leaseMs = Math.toIntExact(store.lease().length().toMillis());
+        config.cluster().nodesOf(store.name()).forEach(n -> recover.putLeasesMs(n.name(), leaseMs));
+      }
+    }
+    for (StoreCopy copy : survey.stores()) {
+      recover.addRunning(copy.status());
+      if (copy.status().getLeaseMs() > recover.getLeasesMsOrDefault(copy.name(), 0)) {
+        recover.putLeasesMs(copy.name(), copy.status().getLeaseMs());
+      }
+    }
+    state.apply(Change.newBuilder().setBy(order.by).setRecover(recover));
+  }
+
+  private Prepared prepared() {
+    return requireNonNull(prepared, "The recovery is not prepared");
+  }
+
+  @Override
+  public void close() throws IOException {
+    witnesses.close();
+    onDisk.close();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.cenotaph.authority.recovery;
+
+import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.storage.Folders;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Role;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Backs a serving node up, into {@code backups} beside its data folder. */
+public final class BackupRoute implements Consumer<Routes> {
+  record Backup(String path, long bytes, long takenAtMs) {}
+
+  private final NodeConfig config;
+  private final Replication replication;
+
+  public BackupRoute(NodeConfig config, Replication replication) {
+    this.config = config;
+    this.replication = replication;
+  }
+
+  @Override
+  public void accept(Routes routes) {
+    routes.post("/v1/backup", context -> Bodies.write(context, take()), Role.OPERATOR);
+  }
+
+  private synchronized Backup take() throws IOException {
+    // The time comes first, so the backup holds all that was acknowledged by then.
+    Archive.Manifest manifest = Archive.Manifest.now(config);
+    catchUp(replication.fence());
+    catchUp(replication.audit());
+    Path data = Path.of(config.self().dataDir());
+    // Snapshots are hard links, so they are taken on the data's own file system.
+    Path snapshots = data.resolve("backing-up");
+    Path backups = data.resolveSibling("backups");
+    Path file = backups.resolve(config.name() + "-" + manifest.takenAtMs() + ".zip");
+    DurableFiles.createFolder(backups);
+    Folders.empty(snapshots);
+    // Only its owner can read a temporary file.
+    Path draft = Files.createTempFile(backups, "draft", null);
+    try {
+      replication.saveTo(snapshots);
+      Archive.pack(snapshots, manifest, new BufferedOutputStream(Files.newOutputStream(draft)));
+      DurableFiles.sync(draft);
+      DurableFiles.rename(draft, file);
+    } finally {
+      Files.deleteIfExists(draft);
+      Folders.empty(snapshots);
+    }
+    return new Backup(file.toString(), Files.size(file), manifest.takenAtMs());
+  }
+
+  private static void catchUp(Group group) {
+    if (!group.caughtUp() || !group.catchUp().handle((done, failure) -> failure == null).join()) {
+      throw new Problem(503, "This authority node cannot confirm that its state is up to date");
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.cenotaph.authority.recovery;
+
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One copy of the fence log: a store node's, an authority node's or a backup's. */
+interface Chain {
+  int PAGE = 8192;
+
+  String name();
+
+  LogHead head();
+
+  /** Only up to the head. */
+  LogHead headAt(long position);
+
+  /** At least one, and at most {@code limit}, of the entries after a position below the head. */
+  List<Fence> fences(long after, int limit);
+
+  default long length() {
+    return head().getPosition();
+  }
+
+  default void forEachPage(long after, Consumer<List<Fence>> reader) {
+    for (long done = after; done < length(); ) {
+      List<Fence> page = fences(done, (int) Math.min(PAGE, length() - done));
+      reader.accept(page);
+      done += page.size();
+    }
+  }
+
+  /** How many entries the two have in common. A hash covers all that came before it. */
+  default long sharedWith(Chain other) {
+    long shared = 0;
+    long most = Math.min(length(), other.length());
+    for (long probe = most; shared < most; probe = (shared + most + 1) / 2) {
+      if (headAt(probe).equals(other.headAt(probe))) {
+        shared = probe;
+      } else {
+        most = probe - 1;
+      }
+    }
+    return shared;
+  }
+}

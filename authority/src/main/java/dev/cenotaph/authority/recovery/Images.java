@@ -1,0 +1,103 @@
+package dev.cenotaph.authority.recovery;
+
+import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.storage.Folders;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.config.NodeConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Opens a recovery's working copies, in a folder that the next recovery empties. */
+final class Images implements Closeable {
+  static final String BACKUP = "backup";
+
+  private final NodeConfig config;
+  private final Path work;
+  private final List<Image> opened = new ArrayList<>();
+
+  Images(NodeConfig config) throws IOException {
+    this.config = config;
+    work = Path.of(config.self().dataDir(), "recovering").toAbsolutePath().normalize();
+    Folders.empty(work);
+  }
+
+  List<Image> all() {
+    return List.copyOf(opened);
+  }
+
+  void addOwnDisk() {
+    add(
+        config.name(),
+        () -> {
+          StoppedGroup.of(config, Replication.FENCE);
+          StoppedGroup.of(config, Replication.AUDIT);
+          return Replication.folder(config);
+        });
+  }
+
+  void addSurvivor(String member, Witnesses witnesses) {
+    add(
+        member,
+        () -> {
+          Path archive = work.resolve(member + ".zip");
+          witnesses.fetch(member, Files.newOutputStream(archive));
+          unpack(member, archive);
+          Files.delete(archive);
+          return raft(member);
+        });
+  }
+
+  /** Returns when the backup was taken. */
+  long addBackup(Path archive) {
+    long takenAtMs = reading(BACKUP, () -> unpack(BACKUP, archive)).takenAtMs();
+    add(BACKUP, () -> raft(BACKUP));
+    return takenAtMs;
+  }
+
+  /** For when every other image is overruled. */
+  void addEmpty() {
+    add("nothing", () -> raft("nothing"));
+  }
+
+  private Archive.Manifest unpack(String name, Path archive) throws IOException {
+    Archive.Manifest manifest = Archive.unpack(archive, raft(name));
+    if (!manifest.cluster().equals(config.cluster().id())) {
+      throw new IOException("it is of another cluster, " + manifest.cluster());
+    }
+    return manifest;
+  }
+
+  private Path raft(String name) {
+    return work.resolve(name).resolve("raft");
+  }
+
+  private void add(String name, Io.Call<Path> raft) {
+    Image image = new Image(name, work.resolve(name), config.cluster().id());
+    opened.add(image);
+    reading(
+        name,
+        () -> {
+          image.load(raft.call());
+          return image;
+        });
+  }
+
+  private static <T> T reading(String name, Io.Call<T> step) {
+    try {
+      return step.call();
+    } catch (IOException | RuntimeException e) {
+      throw new RecoveryRefusedException("the state of " + name + " cannot be read: " + e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    opened.forEach(Image::close);
+    Folders.empty(work);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.cenotaph.authority.recovery;
+
+import com.google.common.collect.Maps;
+import dev.cenotaph.authority.recovery.wire.AdmitRequest;
+import dev.cenotaph.authority.recovery.wire.Chunk;
+import dev.cenotaph.authority.recovery.wire.FetchRequest;
+import dev.cenotaph.authority.recovery.wire.SurveyReply;
+import dev.cenotaph.authority.recovery.wire.SurveyRequest;
+import dev.cenotaph.authority.recovery.wire.SurvivorGrpc;
+import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.rpc.Channels;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The cluster's other nodes, as a recovery asks them under its own node's identity.
+ *
+ * <p>Nothing may be committed while they are asked. So the recovery's node is stopped, and enough
+ * of the others wait at their start-up gates to make a majority with it. None of those can pass its
+ * gate until the stopped node returns, and the rest are too few to commit.
+ */
+final class Witnesses implements Closeable {
+  static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration START_UP = Duration.ofMinutes(10);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** The boot id of each other authority node that answers, and each store node's copy. */
+  record Survey(SortedMap<String, Long> members, List<StoreCopy> stores) {
+    boolean sameAs(Survey other) {
+      return members.equals(other.members) && statuses().equals(other.statuses());
+    }
+
+    private Map<String, ?> statuses() {
+      return Maps.transformValues(Maps.uniqueIndex(stores, StoreCopy::name), StoreCopy::status);
+    }
+  }
+
+  private final NodeConfig config;
+  private final Set<String> lost;
+  private final Map<String, ManagedChannel> channels = new HashMap<>();
+
+  Witnesses(NodeConfig config, Set<String> lost) {
+    this.config = config;
+    this.lost = lost;
+  }
+
+  /** Refuses unless exactly the nodes that were not named lost answer. */
+  Survey survey() {
+    Survey survey = new Survey(new TreeMap<>(), new ArrayList<>());
+    List<String> problems = new ArrayList<>();
+    for (NodeSpec node : config.cluster().nodes()) {
+      String name = node.name();
+      if (name.equals(config.name())) {
+        continue;
+      }
+      try {
+        if (node.store() != null) {
+          survey.stores.add(StoreCopy.ask(name, channel(name)));
+        } else {
+          SurveyReply member = stub(name).survey(SurveyRequest.getDefaultInstance());
+          survey.members.put(name, member.getBootId());
+          if (!member.getWaiting()) {
+            problems.add(name + " may still take part in Raft; stop it and start it again");
+          }
+        }
+        if (lost.contains(name)) {
+          problems.add(name + " is named with --lost, but it answers");
+        }
+      } catch (StatusRuntimeException e) {
+        if (!lost.contains(name)) {
+          problems.add(
+              "%s does not answer (%s); start it, or name it with --lost if it is gone for good"
+                  .formatted(name, e.getMessage()));
+        }
+      }
+    }
+    int majority = config.cluster().authority().size() / 2 + 1;
+    if (survey.members.size() + 1 < majority) {
+      problems.add(
+          "the authority needs %d nodes; start empty ones under the names of those that are gone"
+              .formatted(majority));
+    }
+    RecoveryRefusedException.throwIfAny(problems);
+    return survey;
+  }
+
+  void fetch(String member, OutputStream to) throws IOException {
+    try (to) {
+      Iterator<Chunk> chunks =
+          SurvivorGrpc.newBlockingStub(channel(member)).fetch(FetchRequest.getDefaultInstance());
+      while (chunks.hasNext()) {
+        chunks.next().getData().writeTo(to);
+      }
+    }
+  }
+
+  /** The boot id of the recovery's own node, which has just been started. */
+  long awaitOwnBoot() throws InterruptedException {
+    long startedAt = System.nanoTime();
+    while (true) {
+      try {
+        return stub(config.name()).survey(SurveyRequest.getDefaultInstance()).getBootId();
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() != Status.Code.UNAVAILABLE
+            || System.nanoTime() - startedAt > START_UP.toNanos()) {
+          throw e;
+        }
+        channel(config.name()).resetConnectBackoff();
+        TimeUnit.NANOSECONDS.sleep(POLL.toNanos());
+      }
+    }
+  }
+
+  void admit(String member, long bootId, LogPosition floor) {
+    stub(member)
+        .admit(
+            AdmitRequest.newBuilder()
+                .setBootId(bootId)
+                .setTerm(floor.term())
+                .setIndex(floor.index())
+                .build());
+  }
+
+  private SurvivorGrpc.SurvivorBlockingStub stub(String member) {
+    return SurvivorGrpc.newBlockingStub(channel(member)).withDeadlineAfter(PATIENCE);
+  }
+
+  private ManagedChannel channel(String node) {
+    return channels.computeIfAbsent(
+        node, name -> Channels.peer(config, config.cluster().node(name).rpc()));
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+}

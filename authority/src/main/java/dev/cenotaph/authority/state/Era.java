@@ -1,0 +1,51 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.protocol.v1.FenceCopyReply;
+import dev.cenotaph.protocol.v1.Incarnation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The time since the authority's last recovery, or since its first start. */
+record Era(Stamp began) {
+  /** Rises with each recovery; 0 before the first. */
+  long number() {
+    return began.getRevision();
+  }
+
+  /**
+   * Any node may have confirmed any erasure up to here in a receipt that was lost. So each sweeps
+   * this far before it serves, or data restored from before such an erasure would go unnoticed.
+   */
+  long position() {
+    return began.getPosition();
+  }
+
+  /** Whether the incarnation has yet to compare its progress with the recovered record. */
+  boolean follows(Incarnation from) {
+    return from.getEra() < number();
+  }
+
+  /**
+   * Lets the processes that answered the recovery go on as their nodes, and no others. Numbers take
+   * no leap, because a store compares its own with its log's count of starts.
+   */
+  static void seat(List<FenceCopyReply> running, Registry registry, List<NodeState> nodes) {
+    Map<Integer, FenceCopyReply> answers = new HashMap<>();
+    for (FenceCopyReply answer : running) {
+      Member member = registry.member(answer.getFrom().getNode());
+      if (member != null) {
+        answers.put(member.number(), answer);
+      }
+    }
+    for (int i = 0; i < nodes.size(); i++) {
+      FenceCopyReply answer = answers.getOrDefault(i, FenceCopyReply.getDefaultInstance());
+      long number = answer.getFrom().getNumber();
+      if (answer.getBootId() != nodes.get(i).bootId()) {
+        nodes.set(i, nodes.get(i).adopted(number, number == 0 ? 0 : answer.getBootId()));
+      }
+    }
+  }
+}
