@@ -162,7 +162,7 @@ final class Session {
     progress.phase("scanning every store", () -> "%,d rows".formatted(scan.rows()));
     scan.scan();
     progress.phase("looking up the erased subjects");
-    new FinalLookups(run, probes, operator).lookUp();
+    new FinalLookups(run, clients, probes, operator).lookUp();
     progress.phase("reading the audit log");
     audit.read();
     report.put("jobs_done", run.meters.jobsDone.sum());

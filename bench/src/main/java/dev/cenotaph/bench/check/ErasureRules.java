@@ -11,6 +11,7 @@ import dev.cenotaph.bench.history.Event.Intents;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Served;
+import dev.cenotaph.bench.history.Event.Standing;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import java.util.List;
@@ -46,6 +47,8 @@ record ErasureRules(Setting setting, Timeline timeline) {
         checkOutages(complete);
       } else if (event instanceof Count count) {
         checkCount(count, events);
+      } else if (event instanceof Standing standing) {
+        checkStanding(standing);
       }
     }
     checkIntents(events);
@@ -62,6 +65,16 @@ record ErasureRules(Setting setting, Timeline timeline) {
           setting.report(Violation.COMPLETE_WHILE_STORE_DOWN, outage.node(), complete);
         }
       }
+    }
+  }
+
+  private void checkStanding(Standing standing) {
+    if (standing.lapses() > 0) {
+      setting.report(Violation.ERASURE_LAPSED, standing.store(), standing);
+    }
+    long verifiedAtMs = standing.verifiedAtMs() == 0 ? NEVER : standing.verifiedAtMs();
+    if (standing.purgedAtMs() != 0 && standing.purgedAtMs() < verifiedAtMs) {
+      setting.report(Violation.PURGED_BEFORE_VERIFIED, standing.store(), standing);
     }
   }
 

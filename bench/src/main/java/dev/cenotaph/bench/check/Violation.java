@@ -14,6 +14,10 @@ public enum Violation {
   COMPLETE_WHILE_STORE_DOWN,
   /** A raw count found erased rows after the erasure was complete. */
   ROWS_AFTER_COMPLETE,
+  /** A patrol or recheck found rows of a confirmed erasure. The bench plants none. */
+  ERASURE_LAPSED,
+  /** A store is said to have purged an erasure that it had not yet verified. */
+  PURGED_BEFORE_VERIFIED,
   /** A refusal has no audit event, or one that says something else. */
   REFUSAL_NOT_AUDITED,
   /** An audit event is repeated, or belongs to no refusal and no unanswered write. */

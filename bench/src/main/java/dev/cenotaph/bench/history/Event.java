@@ -65,6 +65,11 @@ public sealed interface Event {
   /** How many records of intent the audit log has for the subject at the end. */
   record Intents(int subject, long count) implements Event {}
 
+  /** What the authority says of one erasure in one store at the end. A time of 0 has not come. */
+  record Standing(
+      int subject, int store, long erasureId, long verifiedAtMs, long purgedAtMs, int lapses)
+      implements Event {}
+
   /** The ways in which rows leave a store. */
   enum Via {
     READ,

@@ -14,6 +14,7 @@ import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Served;
+import dev.cenotaph.bench.history.Event.Standing;
 import dev.cenotaph.bench.history.Event.Via;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.protocol.v1.Reason;
@@ -58,6 +59,16 @@ final class EventCodec {
       put(out, 'C', e.subject(), e.generation(), e.seenUs());
     } else if (event instanceof Intents e) {
       put(out, 'I', e.subject(), e.count());
+    } else if (event instanceof Standing e) {
+      put(
+          out,
+          'T',
+          e.subject(),
+          e.store(),
+          e.erasureId(),
+          e.verifiedAtMs(),
+          e.purgedAtMs(),
+          e.lapses());
     } else {
       Count e = (Count) event;
       put(out, 'N', e.subject(), e.store(), e.rows(), e.sentUs(), e.doneUs(), e.last() ? 1 : 0);
@@ -88,6 +99,14 @@ final class EventCodec {
       case 'B' -> new ErasedBefore(subject);
       case 'C' -> new Complete(subject, in.readInt64(), in.readInt64());
       case 'I' -> new Intents(subject, in.readInt64());
+      case 'T' ->
+          new Standing(
+              subject,
+              in.readInt32(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt32());
       case 'N' ->
           new Count(
               subject,

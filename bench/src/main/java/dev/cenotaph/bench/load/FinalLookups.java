@@ -2,16 +2,20 @@ package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.workload.Plan.Target;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.StoreProgress;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * Looks up each erased subject once more: its raw count on every store, and its records of intent.
- * Of the subjects that set-up erased, which never had rows, it takes a sample.
+ * Looks up each erased subject once more: its raw count on every store, its records of intent, and
+ * how its erasures stand. Of the subjects that set-up erased, which never had rows, it takes a
+ * sample.
  */
-public record FinalLookups(Run run, Probes probes, Operator operator) {
+public record FinalLookups(Run run, Clients clients, Probes probes, Operator operator) {
   /** Each has a blocking HTTP call in flight. */
   public static final int SUBJECTS_AT_ONCE = 32;
 
@@ -48,10 +52,30 @@ public record FinalLookups(Run run, Probes probes, Operator operator) {
   }
 
   private void readIntents(int subject) throws IOException {
-    LongAdder intents = new LongAdder();
+    List<Long> ids = new ArrayList<>();
     operator.audit(
         run.names.subject(subject),
-        event -> intents.add(event.path("type").asText().equals("erasure_requested") ? 1 : 0));
-    run.history.add(new Event.Intents(subject, intents.sum()));
+        event -> {
+          if (event.path("type").asText().equals("erasure_requested")) {
+            ids.add(event.path("erasure_id").asLong());
+          }
+        });
+    List<Erasure> erasures =
+        ids.stream().map(id -> clients.authority().erasure(id).join()).toList();
+    run.history.add(new Event.Intents(subject, ids.size()));
+    erasures.forEach(erasure -> run.stores.all().forEach(store -> record(subject, store, erasure)));
+  }
+
+  private void record(int subject, int store, Erasure erasure) {
+    StoreProgress progress =
+        erasure.getStoresOrDefault(run.stores.name(store), StoreProgress.getDefaultInstance());
+    run.history.add(
+        new Event.Standing(
+            subject,
+            store,
+            erasure.getId(),
+            progress.getVerifiedAtMs(),
+            progress.getPurgedAtMs(),
+            progress.getLapses()));
   }
 }

@@ -23,6 +23,7 @@ import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Served;
+import dev.cenotaph.bench.history.Event.Standing;
 import dev.cenotaph.bench.history.Event.Via;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.History;
@@ -120,6 +121,19 @@ class CheckerTest {
         INTENT,
         COMPLETE,
         new Count(ANN, LOG_REPLICA, 1, 301, 310, false));
+  }
+
+  @Test
+  void noErasureLapses() throws IOException {
+    passes(ERASE, INTENT, COMPLETE, new Standing(ANN, LOG, 1, 50, 0, 0));
+    breaks(Violation.ERASURE_LAPSED, ERASE, INTENT, COMPLETE, new Standing(ANN, LOG, 1, 50, 0, 1));
+  }
+
+  @Test
+  void aPurgeFollowsTheVerification() throws IOException {
+    passes(ERASE, INTENT, new Standing(ANN, LOG, 1, 50, 50, 0));
+    breaks(Violation.PURGED_BEFORE_VERIFIED, ERASE, INTENT, new Standing(ANN, LOG, 1, 50, 49, 0));
+    breaks(Violation.PURGED_BEFORE_VERIFIED, ERASE, INTENT, new Standing(ANN, LOG, 1, 0, 49, 0));
   }
 
   @Test
