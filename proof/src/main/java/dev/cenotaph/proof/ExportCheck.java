@@ -39,8 +39,11 @@ public final class ExportCheck {
     this.witness = witness;
   }
 
-  /** Whether a file that starts with these bytes claims to be an export. */
-  public static boolean isExport(byte[] start) {
+  /** Whether a stream, which must support marks, claims to be an export. It is left unread. */
+  public static boolean isExport(InputStream in) throws IOException {
+    in.mark(HEADER.length);
+    byte[] start = in.readNBytes(HEADER.length);
+    in.reset();
     return opens(start, HEADER);
   }
 

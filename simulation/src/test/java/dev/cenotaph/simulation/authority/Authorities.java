@@ -10,6 +10,7 @@ public final class Authorities {
   private final ClusterMap map;
   private final RaftGroup fences;
   private final RaftGroup audit;
+  private final Chains chains;
   private final List<AuthorityHost> hosts;
 
   public Authorities(World world, ClusterMap map, int members) {
@@ -17,6 +18,7 @@ public final class Authorities {
     List<String> names = IntStream.range(0, members).mapToObj(i -> "authority-" + i).toList();
     fences = new RaftGroup(world, "fence", names);
     audit = new RaftGroup(world, "audit", names);
+    chains = new Chains(world);
     hosts = names.stream().map(name -> new AuthorityHost(world, name, this)).toList();
   }
 
@@ -34,6 +36,10 @@ public final class Authorities {
 
   public RaftGroup audit() {
     return audit;
+  }
+
+  Chains chains() {
+    return chains;
   }
 
   /** Whether the host can lose its disks and leave a majority that has lost nothing. */

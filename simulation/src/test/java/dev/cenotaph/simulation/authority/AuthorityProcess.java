@@ -1,8 +1,11 @@
 package dev.cenotaph.simulation.authority;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditState;
+import dev.cenotaph.authority.proof.Entry;
+import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
@@ -45,6 +48,14 @@ public final class AuthorityProcess implements Endpoint {
     inbox = process.loop("network");
     SimLoop reads = process.loop("reads");
     Fences fences = new Fences(all.fences().world(), all.map().id());
+    Chains.Walk acts = all.chains().new Walk(Log.FENCES);
+    fences.watch(
+        () -> {
+          View view = fences.state.view();
+          acts.extend(Lists.transform(view.acts(acts.position(), Integer.MAX_VALUE), Entry::of));
+          // The registry's entries are derived afresh at each read, so all are checked again.
+          all.chains().new Walk(Log.REGISTRY).extend(Entry.ofRegistry(view.stores()));
+        });
     fenceGroup = new RaftMember(all.fences(), process, disks.fences(), fences::apply);
     List<Peer> peers =
         all.hosts().stream()
@@ -55,6 +66,7 @@ public final class AuthorityProcess implements Endpoint {
     node = new AuthorityNode(all.map(), new Replica(fenceGroup, fences), peers, loops);
 
     AuditState events = new AuditState(new MemoryTable());
+    Chains.Walk refusals = all.chains().new Walk(Log.REFUSALS);
     auditGroup =
         new RaftMember(
             all.audit(),
@@ -62,6 +74,9 @@ public final class AuthorityProcess implements Endpoint {
             disks.audit(),
             command -> {
               events.apply(command);
+              refusals.extend(
+                  Lists.transform(
+                      events.read("", refusals.position(), Integer.MAX_VALUE), Entry::of));
               return ByteString.EMPTY;
             });
     audit = new AuditLog(events, auditGroup, reads);

@@ -25,6 +25,8 @@ public enum Promise {
   TOMBSTONE_IS_NEVER_FORGOTTEN,
   /** No two authority members commit different entries at one index. */
   COMMITTED_IS_FOREVER,
+  /** Every authority member, in every life, has the same audit trail, which only grows. */
+  ONE_AUDIT_CHAIN,
   /** No store reports divergence, since no fault here makes the authority forget. */
   NO_FALSE_ALARM,
   /** No task throws, and no call fails in a way that its contract does not list. */

@@ -1,0 +1,134 @@
+package dev.cenotaph.authority.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.proof.KeyRing;
+import dev.cenotaph.proof.Kind;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class CertificateTest extends ApiTest {
+  private static final String FIRST = "/v1/erasures/1/certificate";
+
+  @Test
+  void thereIsNoneUntilEveryStoreHasConfirmed() throws Exception {
+    assertThat(api.get(FIRST).status()).isEqualTo(404);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    api.confirm("ledger", 1);
+    assertThat(api.get(FIRST).status()).isEqualTo(409);
+    assertThat(api.get(FIRST + "?format=html").json().get("pending_stores"))
+        .hasToString("[\"documents\"]");
+
+    api.confirm("documents", 1);
+
+    JsonNode ledger = certificate(FIRST).at("/stores/ledger");
+    assertThat(ledger.get("rows_removed").asInt()).isEqualTo(5);
+    assertThat(ledger.at("/verified/at").asText()).isEqualTo("1970-01-01T00:00:01Z");
+    assertThat(ledger.at("/verified/node").asText()).isEqualTo("ledger-0");
+    assertThat(ledger.at("/verified/incarnation").asInt()).isEqualTo(1);
+    assertThat(api.call(Role.AUDITOR, "GET", FIRST, "").status()).isEqualTo(200);
+    assertThat(api.call(Role.WRITER, "GET", FIRST, "").status()).isEqualTo(403);
+  }
+
+  @Test
+  void theAcknowledgementTimeIsTheFirstAnswers() throws Exception {
+    api.post("/v1/erasures/batch", "{'subjects': ['ann', 'bob']}");
+    Instant answered = Instant.now();
+    Thread.sleep(20);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(2);
+
+    JsonNode certificate = certificate(FIRST);
+
+    assertThat(Instant.parse(certificate.get("acknowledged_at").asText()))
+        .isBetween(Instant.parse(certificate.get("requested_at").asText()), answered);
+  }
+
+  @Test
+  void aRetiredStoreIsNamedAndNeverShownAsConfirming() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'before'}");
+    api.authority.operations().retire("documents", "olga").join();
+    api.post("/v1/erasures", "{'subject': 'after'}");
+    api.confirm("ledger", 2);
+
+    JsonNode documents = certificate(FIRST).at("/stores/documents");
+    assertThat(documents.get("status").asText()).isEqualTo("retired_unconfirmed");
+    assertThat(documents.get("verified").isNull()).isTrue();
+    assertThat(documents.at("/retired/by").asText()).isEqualTo("olga");
+    for (String path : new String[] {FIRST, "/v1/erasures/2/certificate"}) {
+      assertThat(certificate(path).get("unconfirmed_stores")).hasToString("[\"documents\"]");
+      assertThat(api.get(path + "?format=html").text()).contains("retired without confirming");
+    }
+  }
+
+  @Test
+  void aFreshCopyCountsItsOwnRefusalsAndNamesAReopening() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(1);
+    api.post("/v1/subjects/ann/reopen", "");
+    RefusalBatch.Builder batch = RefusalBatch.newBuilder().setNode("ledger-0").setStore("ledger");
+    long[][] expectedAndObserved = {{1, 9}, {2, 1}, {2, 2}, {3, 1}, {3, 0}, {4, 3}};
+    for (long[] generations : expectedAndObserved) {
+      batch.addRefusals(
+          Refusal.newBuilder()
+              .setSequence(batch.getRefusalsCount() + 1)
+              .setSubject("ann")
+              .setExpectedGeneration(generations[0])
+              .setObservedGeneration(generations[1]));
+    }
+    api.audit.record(batch.build()).join();
+
+    JsonNode certificate = certificate(FIRST);
+
+    assertThat(certificate.at("/refused_writes/by_store")).hasToString("{\"ledger\":3}");
+    assertThat(certificate.at("/reopened/by").asText()).isEqualTo("the-OPERATOR");
+  }
+
+  @Test
+  void oldCertificatesOutliveARotation() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(1);
+    KeyRing oldKey = keys();
+    byte[] old = api.get(FIRST).text().getBytes(UTF_8);
+
+    assertThat(api.call(Role.AUDITOR, "POST", "/v1/public-key/rotate", "").status()).isEqualTo(403);
+    JsonNode newId = api.post("/v1/public-key/rotate", "").json().get("key_id");
+
+    assertThat(keys().verify(old, Kind.CERTIFICATE))
+        .isEqualTo(oldKey.verify(old, Kind.CERTIFICATE));
+    assertThat(certificate(FIRST).get("key_id")).isEqualTo(newId);
+    byte[] fresh = api.get(FIRST).text().getBytes(UTF_8);
+    assertThatThrownBy(() -> oldKey.verify(fresh, Kind.CERTIFICATE))
+        .hasMessageContaining("fetch the public key again");
+    assertThat(column(api.items("/v1/audit?type=key_rotated"), "by"))
+        .containsExactly("the-OPERATOR");
+  }
+
+  @Test
+  void aSubjectStaysTextOnThePage() throws Exception {
+    api.post("/v1/erasures", "{'subject': '</pre><script>%s&amp;</script>'}");
+    confirmAll(1);
+
+    assertThat(api.get(FIRST + "?format=html").text())
+        .contains("&lt;/pre&gt;&lt;script&gt;%s&amp;amp;")
+        .doesNotContain("<script", "src=", "href=", "url(");
+  }
+
+  private void confirmAll(long position) {
+    ApiFixture.STORES.forEach(store -> api.confirm(store, position));
+  }
+
+  private KeyRing keys() throws Exception {
+    return KeyRing.fromPem(api.get("/v1/public-key").text());
+  }
+
+  private JsonNode certificate(String path) throws Exception {
+    return keys().verify(api.get(path).text().getBytes(UTF_8), Kind.CERTIFICATE);
+  }
+}
