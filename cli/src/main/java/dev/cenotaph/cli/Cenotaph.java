@@ -5,6 +5,7 @@ import dev.cenotaph.cli.cluster.BackupCommand;
 import dev.cenotaph.cli.cluster.DownCommand;
 import dev.cenotaph.cli.cluster.InitCommand;
 import dev.cenotaph.cli.cluster.RestoreCommand;
+import dev.cenotaph.cli.cluster.ScrubCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StopCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      ScrubCommand.class,
       AcceptLossCommand.class,
       EraseCommand.class,
       StatusCommand.class,

@@ -35,7 +35,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
 
   /** The 14 standard stores. Those in {@code shards}, and their replicas, have that many nodes. */
   public static Topology standard(int authorityNodes, Map<String, Integer> shards) {
-    return new TopologyFile(authorityNodes, null, shards, null, null).resolve();
+    return new TopologyFile(authorityNodes, null, shards, null, null, null).resolve();
   }
 
   /** The same stores, each with this lease. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ record TopologyFile(
     @Nullable List<Store> stores,
     @Nullable Map<String, Integer> shards,
     @Nullable Map<String, Lease> leases,
+    @Nullable Map<String, Schedule> schedules,
     @Nullable List<Host> hosts) {
   private static final int MAX_SHARDS = 1024;
 
@@ -83,6 +85,7 @@ record TopologyFile(
                   count);
             });
     chosenLeases().keySet().forEach(name -> named(name, "leases"));
+    chosenSchedules().keySet().forEach(name -> named(name, "schedules"));
     return new Topology(
         requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
         listed().stream().map(this::resolve).toList());
@@ -105,7 +108,14 @@ record TopologyFile(
         "replica %s must have the kind and the number of shards of %s",
         name,
         source.name());
-    return new StoreSpec(name, kind, count, store.primary(), chosenLeases().get(name));
+    Schedule inherited = chosenSchedules().getOrDefault(source.name(), Schedule.DEFAULT);
+    return new StoreSpec(
+        name,
+        kind,
+        count,
+        store.primary(),
+        chosenLeases().get(name),
+        chosenSchedules().getOrDefault(name, inherited));
   }
 
   private Store named(String name, String by) {
@@ -125,6 +135,10 @@ record TopologyFile(
 
   private Map<String, Lease> chosenLeases() {
     return requireNonNullElse(leases, Map.of());
+  }
+
+  private Map<String, Schedule> chosenSchedules() {
+    return requireNonNullElse(schedules, Map.of());
   }
 
   private Map<String, Integer> counts() {

@@ -18,6 +18,10 @@ final class Judge implements ReadFilter {
     return fences.position();
   }
 
+  Tombstones tombstones() {
+    return Tombstones.of(fences);
+  }
+
   @Override
   public long deadThrough(String subject) {
     return Generations.deadThrough(fences.generation(subject));

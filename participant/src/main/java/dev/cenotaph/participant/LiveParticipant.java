@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Participant} on real threads, files and connections, which it owns. */
 public final class LiveParticipant implements AutoCloseable {
@@ -23,9 +25,20 @@ public final class LiveParticipant implements AutoCloseable {
    * @param engineLoop the loop on which the engine is called; the store closes it afterwards
    * @param fenceFolder for the node's copy of the fence log
    * @param spoolFolder for audit events not yet shipped; a restore must leave it alone
+   * @param custody null for a store that is neither patrolled nor purged
    */
   public record Store(
-      Engine engine, Verifier verifier, Loop engineLoop, Path fenceFolder, Path spoolFolder) {}
+      Engine engine,
+      Verifier verifier,
+      Loop engineLoop,
+      Path fenceFolder,
+      Path spoolFolder,
+      @Nullable Custody custody) {
+    public Store(
+        Engine engine, Verifier verifier, Loop engineLoop, Path fenceFolder, Path spoolFolder) {
+      this(engine, verifier, engineLoop, fenceFolder, spoolFolder, null);
+    }
+  }
 
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
   private final List<Meter> gauges = new ArrayList<>();
@@ -60,6 +73,13 @@ public final class LiveParticipant implements AutoCloseable {
 
   public Participant participant() {
     return participant;
+  }
+
+  /** The node's tombstones, once they include every erasure acknowledged before the call. */
+  public CompletableFuture<Tombstones> tombstones() {
+    return participant
+        .gate()
+        .read(judge -> CompletableFuture.completedFuture(((Judge) judge).tombstones()));
   }
 
   /**

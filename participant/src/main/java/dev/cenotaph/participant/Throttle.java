@@ -1,5 +1,8 @@
 package dev.cenotaph.participant;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+
 /** Paces background work. {@link DutyCycle} is the usual one. */
 public interface Throttle {
   Throttle NONE = () -> {};
@@ -9,4 +12,10 @@ public interface Throttle {
    * java.util.concurrent.CancellationException} to stop the work.
    */
   void rest();
+
+  /** Waits a little for something that the work needs, such as a reader to let go of a file. */
+  default void pause() {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    rest();
+  }
 }

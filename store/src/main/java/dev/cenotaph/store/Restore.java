@@ -23,7 +23,7 @@ public final class Restore {
     Layout layout = Layout.of(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
       Backup backup =
-          new Backups(layout.backups())
+          new Backups(config)
               .newest()
               .orElseThrow(() -> new IllegalStateException(config.name() + " has no backup"));
       new DataFolder(layout.data()).restore(backup);

@@ -26,8 +26,8 @@ public interface Store {
    */
   void write(List<Write> writes, Outcomes outcomes);
 
-  /** Starts staging a value that may be too large for memory. */
-  Upload upload();
+  /** Starts staging a value that may be too large for memory, for a write that carries these. */
+  Upload upload(String subject, long generation);
 
   /** Runs a query on a worker thread, behind the gate and after every acknowledged write. */
   <T> CompletableFuture<T> read(Query<T> query);
@@ -51,6 +51,12 @@ public interface Store {
 
   /** Takes a backup while the node serves. */
   CompletableFuture<BackupInfo> backup();
+
+  /**
+   * Rids the present backups of every subject whose erasure was acknowledged before the call, and
+   * lists those backups.
+   */
+  CompletableFuture<List<BackupInfo>> scrub();
 
   /**
    * Lets a primary whose log is lost serve again from what it still has. Fails with {@link

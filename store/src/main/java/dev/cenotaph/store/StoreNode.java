@@ -16,6 +16,7 @@ import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
+import dev.cenotaph.store.data.Scrubber;
 import dev.cenotaph.store.data.StagedUpload;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.log.Staging;
@@ -42,7 +43,7 @@ public final class StoreNode implements Store, Closeable {
   private final ThreadLoop upkeep = new ThreadLoop("upkeep");
   private final Parts parts;
   private final StoreSpec spec;
-  private final Staging staging;
+  private final Scrubber scrubber;
   private final Duty duty;
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
 
@@ -50,9 +51,17 @@ public final class StoreNode implements Store, Closeable {
   public StoreNode(NodeConfig config, Tuning tuning, Fencing.Starter fencing) throws IOException {
     Layout layout = Layout.of(config);
     var counts = new Replayer.Counts(new AtomicLong(), new AtomicLong());
-    parts = new Parts(config, tuning, fencing, new Backups(layout.backups()), counts, upkeep);
+    parts =
+        new Parts(
+            config,
+            tuning,
+            fencing,
+            new Backups(config),
+            new Staging(layout.staging()),
+            counts,
+            upkeep);
     spec = parts.identity().store();
-    staging = new Staging(layout.staging());
+    scrubber = new Scrubber(parts);
     parts.data().tidy();
     duty = spec.primary() == null ? new Primary(parts) : new Replica(parts);
     upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
@@ -77,9 +86,12 @@ public final class StoreNode implements Store, Closeable {
   }
 
   @Override
-  public Upload upload() {
+  public Upload upload(String subject, long generation) {
     return new StagedUpload(
-        staging, spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES);
+        parts.staging(),
+        subject,
+        generation,
+        spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES);
   }
 
   @Override
@@ -135,6 +147,11 @@ public final class StoreNode implements Store, Closeable {
   }
 
   @Override
+  public CompletableFuture<List<BackupInfo>> scrub() {
+    return duty.session().fencing().tombstones().thenCompose(scrubber::scrub);
+  }
+
+  @Override
   public CompletableFuture<Void> acceptLoss() {
     return CompletableFuture.runAsync(duty::acceptLoss, upkeep);
   }
@@ -166,6 +183,7 @@ public final class StoreNode implements Store, Closeable {
   /** Stops with a checkpoint, so that the next start has little to replay. */
   @Override
   public void close() throws IOException {
+    scrubber.close();
     upkeep.close();
     duty.close();
   }

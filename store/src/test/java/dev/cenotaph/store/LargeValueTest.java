@@ -54,7 +54,7 @@ class LargeValueTest {
       node.erased.add("bob");
       assertThat(node.write("bob", "scan", stage(node))).isEqualTo(TestNode.REFUSED);
       assertThat(node.write("ann", "a key", stage(node)).name()).isEqualTo("INVALID");
-      try (Upload abandoned = node.store().upload()) {
+      try (Upload abandoned = node.store().upload("ann", 1)) {
         abandoned.append(large);
       }
       until(() -> MoreFiles.listFiles(node.layout().staging()).isEmpty());
@@ -68,7 +68,7 @@ class LargeValueTest {
     try (TestNode node = new TestNode(dir, StoreKind.KEY_VALUE)) {
       node.serve(NO_TRIMMING);
       assertThat(node.write("ann", "k", new Value.InMemory(large)).name()).isEqualTo("TOO_LARGE");
-      try (Upload upload = node.store().upload()) {
+      try (Upload upload = node.store().upload("ann", 1)) {
         assertThat(upload.append(large.substring(0, Limits.VALUE_BYTES))).isTrue();
         assertThat(upload.append(large.substring(0, 1))).isFalse();
         assertThat(node.write("ann", "k", upload.finish())).isEqualTo(TestNode.ACCEPTED);
@@ -77,7 +77,7 @@ class LargeValueTest {
   }
 
   private Value stage(TestNode node) throws IOException {
-    try (Upload upload = node.store().upload()) {
+    try (Upload upload = node.store().upload("ann", 1)) {
       for (int at = 0; at < large.size(); at += PIECE_BYTES) {
         assertThat(upload.append(large.substring(at, at + PIECE_BYTES))).isTrue();
       }

@@ -6,6 +6,7 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.store.data.Fencing;
@@ -76,6 +77,22 @@ final class ScriptedFencing implements Fencing, Gate {
   @Override
   public Condition condition() {
     return open ? Condition.SERVING : Condition.STARTING;
+  }
+
+  @Override
+  public CompletableFuture<Tombstones> tombstones() {
+    return CompletableFuture.completedFuture(
+        new Tombstones() {
+          @Override
+          public long latest(String subject) {
+            return erased.contains(subject) ? 2 : 0;
+          }
+
+          @Override
+          public long position() {
+            return erased.size();
+          }
+        });
   }
 
   @Override

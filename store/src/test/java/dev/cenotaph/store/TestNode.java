@@ -5,14 +5,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
@@ -47,6 +54,7 @@ final class TestNode implements AutoCloseable {
   record Outcome(String name) {}
 
   final Set<String> erased;
+  Schedule schedule = Schedule.DEFAULT;
   private final Path dir;
   private final String store;
   private final StoreKind kind;
@@ -54,6 +62,8 @@ final class TestNode implements AutoCloseable {
   private final AtomicInteger incarnations = new AtomicInteger();
   private StoreNode node;
   private Server server;
+  private volatile LiveParticipant.Store session;
+  private volatile ScriptedFencing fencing;
 
   /** A primary named "main". */
   TestNode(Path dir, StoreKind kind) {
@@ -75,7 +85,9 @@ final class TestNode implements AutoCloseable {
 
   NodeConfig config() {
     var stores =
-        List.of(new StoreSpec("main", kind, 1, null), new StoreSpec("copy", kind, 1, "main"));
+        List.of(
+            new StoreSpec("main", kind, 1, null).on(schedule),
+            new StoreSpec("copy", kind, 1, "main").on(schedule));
     List<NodeSpec> nodes = new ArrayList<>();
     List<Grant> grants = new ArrayList<>();
     for (StoreSpec spec : stores) {
@@ -101,12 +113,44 @@ final class TestNode implements AutoCloseable {
     return node;
   }
 
+  Custody custody() {
+    return session.custody();
+  }
+
+  void purge(Throttle throttle) throws Exception {
+    sweep();
+    purgeSwept(throttle);
+  }
+
+  void purgeSwept(Throttle throttle) throws IOException {
+    custody().purger().purge(session.engine().progress(), fencing.tombstones().join(), throttle);
+  }
+
+  /** Sweeps the erased subjects as the saga would. */
+  void sweep() throws Exception {
+    Positions erasures = Positions.range(1, erased.size());
+    List<Target> targets =
+        erased.stream().map(subject -> new Target(subject, Long.MAX_VALUE)).toList();
+    // A read waits until every acknowledged write is applied.
+    node.count("anyone").get(60, SECONDS);
+    Io.Action sweep =
+        () -> {
+          session.engine().sweep(targets, Integer.MAX_VALUE);
+          session.engine().commit(erasures);
+        };
+    CompletableFuture.runAsync(() -> Io.run(sweep), session.engineLoop()).get(60, SECONDS);
+  }
+
   void start(Tuning tuning) throws IOException {
     node =
         new StoreNode(
             config(),
             tuning,
-            engine -> new ScriptedFencing(erased, incarnations.incrementAndGet()));
+            opened -> {
+              session = opened;
+              fencing = new ScriptedFencing(erased, incarnations.incrementAndGet());
+              return fencing;
+            });
     if (!node.services().isEmpty()) {
       server = Servers.start(config(), new Grants(config().grants()), node.services());
       primaryPort.set(server.getPort());

@@ -123,6 +123,10 @@ public final class HttpApi {
     return json(send(storeNode(node), "POST", "/v1/backup", NO_TIMEOUT));
   }
 
+  public JsonNode scrub(String node) throws IOException {
+    return json(send(storeNode(node), "POST", "/v1/scrub", NO_TIMEOUT));
+  }
+
   public void acceptLoss(String node) throws IOException {
     send(storeNode(node), "POST", "/v1/accept-loss", NO_TIMEOUT).close();
   }

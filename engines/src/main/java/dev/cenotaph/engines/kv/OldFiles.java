@@ -36,7 +36,7 @@ final class OldFiles {
   void awaitGone(Purge purge) throws IOException {
     // A file that was still being written becomes live instead.
     for (forgetLive(); !left.isEmpty(); forgetLive()) {
-      purge.pause();
+      purge.throttle().pause();
     }
     DurableFiles.sync(folder);
   }

@@ -40,7 +40,7 @@ final class Expunger extends FilterMergePolicy {
         writer.forceMergeDeletes(true);
         purge.throttle().rest();
       }
-      purge.pause();
+      purge.throttle().pause();
       saved = save(index, writer);
     }
   }

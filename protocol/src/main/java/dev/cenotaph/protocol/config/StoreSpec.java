@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param lease null for the default, in which every request waits for a barrier
  */
 public record StoreSpec(
-    String name, StoreKind kind, int shards, @Nullable String primary, @Nullable Lease lease) {
+    String name,
+    StoreKind kind,
+    int shards,
+    @Nullable String primary,
+    @Nullable Lease lease,
+    Schedule schedule) {
   public StoreSpec(String name, StoreKind kind, int shards, @Nullable String primary) {
     this(name, kind, shards, primary, null);
+  }
+
+  public StoreSpec(
+      String name, StoreKind kind, int shards, @Nullable String primary, @Nullable Lease lease) {
+    this(name, kind, shards, primary, lease, Schedule.DEFAULT);
   }
 
   public StoreSpec {
@@ -24,10 +35,15 @@ public record StoreSpec(
         name);
     checkArgument(kind != null, "store %s needs a kind", name);
     checkArgument(shards >= 1, "store %s needs at least one shard", name);
+    schedule = Objects.requireNonNullElse(schedule, Schedule.DEFAULT);
   }
 
   public StoreSpec with(@Nullable Lease chosen) {
-    return new StoreSpec(name, kind, shards, primary, chosen);
+    return new StoreSpec(name, kind, shards, primary, chosen, schedule);
+  }
+
+  public StoreSpec on(Schedule chosen) {
+    return new StoreSpec(name, kind, shards, primary, lease, chosen);
   }
 
   public String nodeName(int shard) {

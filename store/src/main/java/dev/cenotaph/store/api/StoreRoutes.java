@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.GateClosedException;
@@ -65,6 +66,11 @@ final class StoreRoutes {
     routes.post(
         "/v1/backup",
         call -> Answers.when(call, store.backup(), backup -> Bodies.write(call, backup)),
+        OPERATOR);
+    routes.post(
+        "/v1/scrub",
+        call ->
+            Answers.when(call, store.scrub(), all -> Bodies.write(call, new Listing<>(all, null))),
         OPERATOR);
     routes.post("/v1/accept-loss", this::acceptLoss, OPERATOR);
   }

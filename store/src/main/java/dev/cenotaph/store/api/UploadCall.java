@@ -71,7 +71,7 @@ final class UploadCall implements StreamObserver<Mutation> {
       }
       Ids.subject(piece.getSubject());
       Ids.key(piece.getKey());
-      Upload value = requests.store().upload();
+      Upload value = requests.store().upload(piece.getSubject(), piece.getGeneration());
       if (!room.tryAcquire()) {
         value.close();
         turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "Too many uploads are open"));

@@ -28,7 +28,7 @@ record WriteRoutes(Requests requests) {
 
   void put(Context context) throws IOException {
     Named named = named(context);
-    submit(context, named, body(context));
+    submit(context, named, body(context, named));
   }
 
   void delete(Context context) {
@@ -52,7 +52,7 @@ record WriteRoutes(Requests requests) {
         });
   }
 
-  private Value body(Context context) throws IOException {
+  private Value body(Context context, Named named) throws IOException {
     if (context.req().getContentLengthLong() > requests.maxValueBytes()) {
       throw Failure.problem(requests.turnAway(requests.tooLarge()));
     }
@@ -61,7 +61,7 @@ record WriteRoutes(Requests requests) {
     if (piece.length < PIECE_BYTES) {
       return new Value.InMemory(UnsafeByteOperations.unsafeWrap(piece));
     }
-    try (Upload upload = requests.store().upload()) {
+    try (Upload upload = requests.store().upload(named.subject(), named.generation())) {
       for (; piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
         if (!upload.append(UnsafeByteOperations.unsafeWrap(piece))) {
           throw Failure.problem(requests.turnAway(requests.tooLarge()));

@@ -2,37 +2,72 @@ package dev.cenotaph.store.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.PurgeMark;
+import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.BackupInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 
-/** One finished backup: a manifest, and a snapshot that opens as a data folder. */
-public record Backup(Path folder, LogMarker marker, long takenAtMs, long bytes) {
-  static final String DATA = "data";
+/**
+ * One finished backup: a manifest, and the snapshot that it names, which opens as a data folder.
+ *
+ * @param scrubs how many times the snapshot has been replaced by a scrubbed copy
+ */
+public record Backup(
+    Path folder, int scrubs, LogMarker marker, long bytes, BackupCatalog.Entry entry) {
   static final String MANIFEST = "backup.json";
 
-  record Manifest(int format, long takenAtMs, long bytes) {
+  record Manifest(int format, long takenAtMs, long bytes, int scrubs, long scrubbedAtMs) {
     static final int FORMAT = 1;
 
     Manifest {
       checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
     }
+
+    void write(Path folder) throws IOException {
+      DurableFiles.replace(folder.resolve(MANIFEST), Json.MAPPER.writeValueAsBytes(this));
+    }
   }
 
-  static Backup read(Path folder) throws IOException {
+  static Backup read(Path folder, Duration retention) throws IOException {
     Manifest manifest = Json.read(folder.resolve(MANIFEST), Manifest.class);
-    LogMarker marker = JournaledEngine.markerOf(folder.resolve(DATA));
-    return new Backup(folder, marker, manifest.takenAtMs(), manifest.bytes());
+    Path data = dataIn(folder, manifest.scrubs());
+    var entry =
+        new BackupCatalog.Entry(
+            folder.getFileName().toString(),
+            manifest.takenAtMs(),
+            manifest.takenAtMs() + retention.toMillis(),
+            JournaledEngine.progressOf(data),
+            new PurgeMark(data).read(),
+            manifest.scrubbedAtMs());
+    return new Backup(
+        folder, manifest.scrubs(), JournaledEngine.markerOf(data), manifest.bytes(), entry);
+  }
+
+  static Path dataIn(Path folder, int scrubs) {
+    return folder.resolve(scrubs == 0 ? "data" : "data-" + scrubs);
   }
 
   public Path data() {
-    return folder.resolve(DATA);
+    return dataIn(folder, scrubs);
+  }
+
+  Positions purged() {
+    return entry.purged();
   }
 
   public BackupInfo info() {
-    return new BackupInfo(folder.toString(), marker.offset(), takenAtMs);
+    return new BackupInfo(
+        folder.toString(),
+        marker.offset(),
+        entry.takenAtMs(),
+        entry.expiresAtMs(),
+        entry.scrubbedAtMs());
   }
 }

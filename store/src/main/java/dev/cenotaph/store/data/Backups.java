@@ -6,33 +6,68 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.protocol.Json;
+import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's backups, in numbered folders. One is built under another name and renamed when it is
- * durable. One thread takes and prunes them; any may look and pin.
+ * durable. One thread takes and prunes them, and one replaces them; any may look and pin.
  */
-public final class Backups {
+public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
 
   private final Path root;
+  private final Duration retention;
+
+  /** A primary's log reaches back only to its backups, so it never deletes its last. */
+  private final boolean needsOne;
+
   private final List<Backup> oldestFirst = new ArrayList<>();
+
+  /** Expired or replaced, and still on the disk. */
+  private final List<Backup> leaving = new ArrayList<>();
+
   private final Multiset<Backup> pinned = HashMultiset.create();
   private long lastNumber;
 
-  public Backups(Path root) throws IOException {
-    this.root = root;
+  /** Changes a copy of a backup's snapshot. */
+  interface Edit {
+    void apply(Path copy) throws IOException;
+  }
+
+  public Backups(NodeConfig config) throws IOException {
+    StoreSpec store = Identity.of(config).store();
+    root = Layout.of(config).backups();
+    retention = store.schedule().backupRetention();
+    needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
     Folders.retire(draft());
     for (Path folder : MoreFiles.listFiles(root).stream().sorted().toList()) {
       String name = folder.getFileName().toString();
       if (name.matches("\\d{10}")) {
-        oldestFirst.add(Backup.read(folder));
+        Backup backup = Backup.read(folder, retention);
+        // A scrub that a crash cut short leaves its copy, or the snapshot that it had replaced.
+        for (Path other : MoreFiles.listFiles(folder)) {
+          if (other.getFileName().toString().matches("data(-\\d+)?")
+              && !other.equals(backup.data())) {
+            DurableFiles.sync(folder);
+            Folders.delete(other);
+          }
+        }
+        oldestFirst.add(backup);
         lastNumber = Long.parseLong(name);
       }
     }
@@ -46,6 +81,22 @@ public final class Backups {
     return all().stream().reduce((older, newer) -> newer);
   }
 
+  /** A snapshot that is still on the disk speaks for its backup, even once it is replaced. */
+  @Override
+  public synchronized List<Entry> backups() {
+    Map<String, Entry> byId = new TreeMap<>();
+    Stream.concat(leaving.stream(), oldestFirst.stream())
+        .map(Backup::entry)
+        .forEach(entry -> byId.putIfAbsent(entry.id(), entry));
+    return List.copyOf(byId.values());
+  }
+
+  /** Whether the newest backup has had half its time, so that another should follow it. */
+  public boolean newestIsAgeing() {
+    long halfAgoMs = System.currentTimeMillis() - retention.toMillis() / 2;
+    return newest().filter(backup -> backup.entry().takenAtMs() <= halfAgoMs).isPresent();
+  }
+
   /**
    * Takes a backup while the engine runs.
    *
@@ -56,15 +107,14 @@ public final class Backups {
     long takenAtMs = System.currentTimeMillis();
     try {
       DurableFiles.createFolder(draft());
-      engine.snapshot(draft().resolve(Backup.DATA), applied);
-      var manifest = new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()));
-      DurableFiles.replace(
-          draft().resolve(Backup.MANIFEST), Json.MAPPER.writeValueAsBytes(manifest));
+      engine.snapshot(Backup.dataIn(draft(), 0), applied);
+      new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
+          .write(draft());
       DurableFiles.rename(draft(), folder);
     } finally {
       Folders.delete(draft());
     }
-    Backup backup = Backup.read(folder);
+    Backup backup = Backup.read(folder, retention);
     synchronized (this) {
       oldestFirst.add(backup);
     }
@@ -72,20 +122,78 @@ public final class Backups {
     return backup;
   }
 
-  /** Deletes all but the newest backups and those that are pinned. */
-  public void prune() throws IOException {
-    List<Backup> expired;
+  /**
+   * Puts an edited copy in place of a pinned backup's snapshot. It is a real copy, because the
+   * snapshot shares files with the live data. The manifest switches from one to the other.
+   */
+  void replace(Backup old, Edit edit) throws IOException {
+    int scrubs = old.scrubs() + 1;
+    Path copy = Backup.dataIn(old.folder(), scrubs);
+    if (Backup.read(old.folder(), retention).scrubs() != scrubs) {
+      Folders.delete(copy);
+      long bytes = fill(copy, old, edit);
+      new Backup.Manifest(
+              Backup.Manifest.FORMAT,
+              old.entry().takenAtMs(),
+              bytes,
+              scrubs,
+              System.currentTimeMillis())
+          .write(old.folder());
+    }
+    // Also if an earlier attempt failed just after the switch.
+    DurableFiles.sync(old.folder());
+    Backup edited = Backup.read(old.folder(), retention);
     synchronized (this) {
-      expired =
-          oldestFirst.stream()
-              .limit(Math.max(0, oldestFirst.size() - RETAINED))
-              .filter(backup -> !pinned.contains(backup))
-              .toList();
-      oldestFirst.removeAll(expired);
+      oldestFirst.set(oldestFirst.indexOf(old), edited);
+      leaving.add(old);
     }
-    for (Backup backup : expired) {
-      Folders.retire(backup.folder());
+  }
+
+  private static long fill(Path copy, Backup old, Edit edit) throws IOException {
+    try {
+      DurableFiles.createFolder(copy);
+      Folders.copy(old.data(), copy);
+      edit.apply(copy);
+      Folders.sync(copy);
+      return Folders.bytes(copy);
+    } catch (IOException | RuntimeException e) {
+      Folders.delete(copy);
+      throw e;
     }
+  }
+
+  /** Deletes replaced snapshots, and backups that have expired or are not among the newest. */
+  public void prune() throws IOException {
+    for (Backup backup : due()) {
+      if (all().stream().anyMatch(kept -> kept.folder().equals(backup.folder()))) {
+        Folders.delete(backup.data());
+        DurableFiles.sync(backup.folder());
+      } else {
+        Folders.retire(backup.folder());
+      }
+      synchronized (this) {
+        leaving.remove(backup);
+      }
+    }
+  }
+
+  private synchronized List<Backup> due() {
+    long nowMs = System.currentTimeMillis();
+    List<Backup> all = all();
+    for (int i = 0; i < all.size() - (needsOne ? 1 : 0); i++) {
+      Backup backup = all.get(i);
+      if ((i < all.size() - RETAINED || backup.entry().expiresAtMs() <= nowMs)
+          && pinned.stream().noneMatch(pin -> pin.folder().equals(backup.folder()))) {
+        oldestFirst.remove(backup);
+        leaving.add(backup);
+      }
+    }
+    return leaving.stream().filter(backup -> !pinned.contains(backup)).toList();
+  }
+
+  /** Whether {@link #prune} has yet to delete something. */
+  synchronized boolean isDeleting() {
+    return !leaving.isEmpty();
   }
 
   /** Keeps the newest backup, and so the log that follows it, until it is {@link #unpin}ned. */
@@ -93,6 +201,12 @@ public final class Backups {
     Optional<Backup> newest = newest();
     newest.ifPresent(pinned::add);
     return newest;
+  }
+
+  synchronized @Nullable Backup pinFirst(Predicate<Backup> wanted) {
+    Optional<Backup> first = oldestFirst.stream().filter(wanted).findFirst();
+    first.ifPresent(pinned::add);
+    return first.orElse(null);
   }
 
   public synchronized void unpin(Backup backup) {

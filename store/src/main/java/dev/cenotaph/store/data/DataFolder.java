@@ -4,6 +4,7 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -30,6 +31,11 @@ public record DataFolder(Path root) {
     tidy();
     DurableFiles.createFolder(incoming());
     return incoming();
+  }
+
+  /** Whether it holds files besides those that the engine opens. */
+  public boolean isBeingReplaced() {
+    return Files.exists(incoming());
   }
 
   public void swapIn() throws IOException {

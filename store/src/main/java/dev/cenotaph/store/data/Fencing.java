@@ -3,6 +3,8 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.Tombstones;
+import java.util.concurrent.CompletableFuture;
 
 /** What a store needs of its participant. */
 public interface Fencing extends AutoCloseable {
@@ -14,6 +16,9 @@ public interface Fencing extends AutoCloseable {
   Gate gate();
 
   Condition condition();
+
+  /** Completes once they include every erasure acknowledged before the call. */
+  CompletableFuture<Tombstones> tombstones();
 
   /** Counts the node's starts as the authority saw them; 0 until it has answered. */
   long incarnation();
@@ -34,6 +39,11 @@ public interface Fencing extends AutoCloseable {
       @Override
       public Condition condition() {
         return live.participant().condition();
+      }
+
+      @Override
+      public CompletableFuture<Tombstones> tombstones() {
+        return live.tombstones();
       }
 
       @Override

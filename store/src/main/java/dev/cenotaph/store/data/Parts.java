@@ -5,6 +5,7 @@ import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.store.log.Staging;
 import java.io.IOException;
 
 /**
@@ -17,6 +18,7 @@ public record Parts(
     Tuning tuning,
     Fencing.Starter fencing,
     Backups backups,
+    Staging staging,
     Replayer.Counts counts,
     Loop upkeep) {
   public Identity identity() {

@@ -12,6 +12,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.ReadFilter;
@@ -50,12 +51,13 @@ public final class Session implements Closeable {
   private final Applier applier;
   private final Fencing fencing;
   private final Replayer replayer;
+  private final SessionPurger purger;
   private volatile long epochId;
   private volatile boolean opened;
   private volatile boolean closed;
   private volatile long checkpointNanos = System.nanoTime();
 
-  public Session(Parts parts) throws IOException {
+  public Session(Parts parts, Trail trail) throws IOException {
     this.parts = parts;
     engine = parts.openEngine();
     RowEngine rows = engine.rows();
@@ -67,12 +69,19 @@ public final class Session implements Closeable {
             : null;
     applier = new Applier(rows, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = parts.layout();
+    purger = new SessionPurger(this, engine, trail, parts.data());
+    var custody = new Custody(engine.rawScan(), purger, parts.backups());
     fencing =
         parts
             .fencing()
             .start(
                 new LiveParticipant.Store(
-                    engine, rows.verifier(), engineLoop, layout.fences(), layout.auditSpool()));
+                    engine,
+                    rows.verifier(),
+                    engineLoop,
+                    layout.fences(),
+                    layout.auditSpool(),
+                    custody));
     replayer = new Replayer(fencing.gate(), applier, parts.counts(), marker.offset());
   }
 
@@ -195,6 +204,7 @@ public final class Session implements Closeable {
   public void close() throws IOException {
     closed = true;
     fencing.close();
+    purger.stop();
     applier.caughtUp().join();
     engineLoop.close();
     readers.shutdown();

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.store.Upload;
 import dev.cenotaph.store.log.Staging;
@@ -14,24 +15,35 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a value in memory while it fits in a log frame, and in a side file after that. */
-public final class StagedUpload implements Upload {
+public final class StagedUpload implements Upload, Staging.Open {
+  private final Staging staging;
+  private final String subject;
+  private final long generation;
   private final long limitBytes;
   private final Path path;
   private ByteString small = ByteString.EMPTY;
   private @Nullable CheckedOutputStream file;
   private long size;
+  private boolean erased;
 
-  public StagedUpload(Staging staging, long limitBytes) {
+  public StagedUpload(Staging staging, String subject, long generation, long limitBytes) {
+    this.staging = staging;
+    this.subject = subject;
+    this.generation = generation;
     this.limitBytes = limitBytes;
     path = staging.newPath();
+    staging.opened(this);
   }
 
   @Override
-  public boolean append(ByteString piece) throws IOException {
+  public synchronized boolean append(ByteString piece) throws IOException {
     if (size + piece.size() > limitBytes) {
       return false;
     }
     size += piece.size();
+    if (erased) {
+      return true;
+    }
     small = small.concat(piece);
     if (size > Limits.VALUE_BYTES) {
       if (file == null) {
@@ -44,7 +56,7 @@ public final class StagedUpload implements Upload {
   }
 
   @Override
-  public Value finish() throws IOException {
+  public synchronized Value finish() throws IOException {
     if (file == null) {
       return new Value.InMemory(small);
     }
@@ -54,8 +66,19 @@ public final class StagedUpload implements Upload {
     return value;
   }
 
+  /** It goes on as an empty value, so that the gate refuses it and the refusal is audited. */
   @Override
-  public void close() {
+  public synchronized void purge(Tombstones tombstones) {
+    if (tombstones.cover(subject, generation)) {
+      erased = true;
+      small = ByteString.EMPTY;
+      close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    staging.closed(this);
     if (file != null) {
       Io.run(file::close);
       file = null;

@@ -41,7 +41,8 @@ final class Appender implements Closeable {
   }
 
   /** Writes and syncs a frame whose records start after room for a header in {@code buffer}. */
-  void append(byte[] buffer, int length, long last, long fencePosition) throws IOException {
+  synchronized void append(byte[] buffer, int length, long last, long fencePosition)
+      throws IOException {
     if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes) {
       roll();
     }
@@ -54,6 +55,19 @@ final class Appender implements Closeable {
     }
     position = header.end();
     offset = last;
+  }
+
+  /** Moves on from a segment, unless the next is not ready. Says if it takes no more frames. */
+  synchronized boolean leave(long segment) throws IOException {
+    if (sequence == segment) {
+      roll();
+    }
+    return sequence > segment;
+  }
+
+  /** The end of the last frame. */
+  synchronized long offset() {
+    return offset;
   }
 
   private void roll() throws IOException {

@@ -54,6 +54,10 @@ final class GroupCommit implements Closeable {
     LockSupport.unpark(thread);
   }
 
+  Appender appender() {
+    return appender;
+  }
+
   long durableOffset() {
     return durableOffset;
   }

@@ -18,6 +18,7 @@ public final class LogReader implements Closeable {
   private long end;
   private @Nullable SegmentFile file;
   private long sequence;
+  private int revision;
   private long position;
 
   LogReader(Segments segments, LongSupplier durableOffset, long after) {
@@ -33,6 +34,10 @@ public final class LogReader implements Closeable {
   public List<Frame> read() throws IOException {
     List<Frame> frames = new ArrayList<>();
     end = durableOffset.getAsLong();
+    if (revision != segments.revision(sequence)) {
+      // The old file holds purged records, and its disk is not freed while it is open.
+      close();
+    }
     try {
       for (int bytes = 0; after < end && bytes < BATCH_BYTES; ) {
         Frame frame = next();
@@ -72,6 +77,7 @@ public final class LogReader implements Closeable {
     long needed = segments.holding(after);
     if (file == null || needed != sequence) {
       close();
+      revision = segments.revision(needed);
       try {
         file = segments.open(needed);
       } catch (NoSuchFileException e) {

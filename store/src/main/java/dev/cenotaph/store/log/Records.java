@@ -1,11 +1,15 @@
 package dev.cenotaph.store.log;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a frame's records. Each starts with its type and the distance from the offset
@@ -54,6 +58,65 @@ public final class Records {
     out.writeStringNoTag(subject);
     out.writeUInt64NoTag(generation);
     out.writeStringNoTag(key);
+  }
+
+  /**
+   * The frame without the records that tombstones cover, or null if it has none. The others keep
+   * their offsets, and those that have a side file are added to {@code withSideFile}.
+   */
+  static @Nullable Frame without(Frame frame, Tombstones tombstones, Set<Long> withSideFile)
+      throws IOException {
+    CodedInputStream in = frame.records().newCodedInput();
+    ByteString.Output kept = null;
+    CodedOutputStream out = null;
+    long offset = frame.after();
+    long previous = offset;
+    while (!in.isAtEnd()) {
+      int start = in.getTotalBytesRead();
+      int type = in.readRawByte();
+      offset += in.readUInt64();
+      int body = in.getTotalBytesRead();
+      if (!skipAndJudge(type, in, tombstones)) {
+        if (out != null) {
+          begin(type, offset - previous, out);
+          out.writeRawBytes(frame.records().substring(body, in.getTotalBytesRead()));
+        }
+        if (type == PUT_FILE) {
+          withSideFile.add(offset);
+        }
+        previous = offset;
+      } else if (out == null) {
+        kept = ByteString.newOutput(frame.records().size());
+        out = CodedOutputStream.newInstance(kept);
+        out.writeRawBytes(frame.records().substring(0, start));
+      }
+    }
+    if (out == null || kept == null) {
+      return null;
+    }
+    out.flush();
+    return new Frame(frame.after(), frame.last(), frame.fencePosition(), kept.toByteString());
+  }
+
+  /** Reads past a record's body, and says whether a tombstone covers it. */
+  private static boolean skipAndJudge(int type, CodedInputStream in, Tombstones tombstones)
+      throws IOException {
+    if (type == ACK) {
+      in.readUInt64();
+      return false;
+    }
+    boolean covered = tombstones.cover(in.readString(), in.readUInt64());
+    in.skipRawBytes(in.readRawVarint32());
+    switch (type) {
+      case PUT -> in.skipRawBytes(in.readRawVarint32());
+      case PUT_FILE -> {
+        in.readUInt64();
+        in.readFixed32();
+      }
+      case DELETE -> {}
+      default -> throw new IOException("A log record has unknown type " + type);
+    }
+    return covered;
   }
 
   /** Adds a frame's records to {@code changes}, checking the side files that they name. */

@@ -1,6 +1,7 @@
 package dev.cenotaph.store.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -72,11 +73,27 @@ final class SegmentFile implements Closeable {
           file.sync();
         }
       }
-      ByteBuffer header = ByteBuffer.allocate(FIRST_FRAME);
-      file.write(header.putInt(MAGIC).putInt(VERSION).putLong(logId).putLong(sequence).flip(), 0);
+      file.writeHeader(sequence);
       file.sync();
     }
     DurableFiles.rename(draft, path(folder, sequence));
+  }
+
+  /** A segment with no frames and no zeros, under any name. */
+  static SegmentFile draft(Path path, long logId, long sequence) throws IOException {
+    var file = new SegmentFile(path, logId, FileChannel.open(path, CREATE_NEW, WRITE));
+    try {
+      file.writeHeader(sequence);
+      return file;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private void writeHeader(long sequence) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(FIRST_FRAME);
+    write(header.putInt(MAGIC).putInt(VERSION).putLong(logId).putLong(sequence).flip(), 0);
   }
 
   static SegmentFile open(Path folder, long logId, long sequence) throws IOException {
@@ -161,6 +178,18 @@ final class SegmentFile implements Closeable {
     frame.putInt(header.crc()).putInt(headerCrc(frame));
     Arrays.fill(buffer, FRAME_HEADER_BYTES + header.length(), frame.limit(), (byte) 0);
     write(frame.rewind(), header.position());
+  }
+
+  /** Adds a frame at the end of a {@link #draft}, and returns the new end. */
+  long append(Frame frame) throws IOException {
+    int length = frame.records().size();
+    byte[] buffer = new byte[padded(length)];
+    frame.records().copyTo(buffer, FRAME_HEADER_BYTES);
+    int crc = crc(ByteBuffer.wrap(buffer, FRAME_HEADER_BYTES, length));
+    var header =
+        new Header(size(), length, frame.after(), frame.last(), frame.fencePosition(), crc);
+    writeFrame(buffer, header);
+    return header.end();
   }
 
   long size() throws IOException {

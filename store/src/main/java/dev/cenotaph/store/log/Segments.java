@@ -1,5 +1,9 @@
 package dev.cenotaph.store.log;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
 import java.io.IOException;
@@ -8,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +25,11 @@ final class Segments {
    */
   record Tail(long sequence, long position, long offset, @Nullable LogDamagedException damage) {}
 
+  private static final String DRAFT = "purged-segment.new";
+
   private final Path folder;
   private final long logId;
+  private final Multiset<Long> revisions = ConcurrentHashMultiset.create();
 
   /** Each segment's sequence number, by the offset that its first frame comes after. */
   private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
@@ -131,13 +139,53 @@ final class Segments {
 
   /** Where the second segment starts, or the highest offset there can be if there is only one. */
   long secondStart() {
-    Long second = sequences.higherKey(start());
-    return second == null ? Long.MAX_VALUE : second;
+    return nextStart(start());
+  }
+
+  /** Where the first segment past this offset starts, or the highest offset there can be. */
+  long nextStart(long after) {
+    Long next = sequences.higherKey(after);
+    return next == null ? Long.MAX_VALUE : next;
+  }
+
+  /** Segments' sequence numbers, by the offset that each comes after. */
+  Map<Long, Long> startingBefore(long offset) {
+    return new TreeMap<>(sequences.headMap(offset));
+  }
+
+  /** Starts a file that is to take a segment's place. There is one at a time. */
+  SegmentFile draft(long sequence) throws IOException {
+    return SegmentFile.draft(folder.resolve(DRAFT), logId, sequence);
+  }
+
+  /** Puts the synced draft in a segment's place, unless that has been dropped meanwhile. */
+  synchronized void replaceByDraft(long sequence) throws IOException {
+    if (sequences.containsValue(sequence)) {
+      Files.move(folder.resolve(DRAFT), SegmentFile.path(folder, sequence), ATOMIC_MOVE);
+      revisions.add(sequence);
+      DurableFiles.sync(folder);
+    }
+  }
+
+  /** Rises when the segment's file has been replaced. */
+  int revision(long sequence) {
+    return revisions.count(sequence);
+  }
+
+  /** Deletes the draft, and segments before the log's start, which nothing can read. */
+  synchronized void dropStrays() throws IOException {
+    if (Files.deleteIfExists(folder.resolve(DRAFT))) {
+      DurableFiles.sync(folder);
+    }
+    deleteThrough(sequences.firstEntry().getValue() - 1);
   }
 
   /** Drops the oldest segment, and any before it whose first frame is unreadable. */
-  void dropOldest() throws IOException {
-    long oldest = sequences.pollFirstEntry().getValue();
+  synchronized void dropOldest() throws IOException {
+    deleteThrough(sequences.pollFirstEntry().getValue());
+  }
+
+  private void deleteThrough(long oldest) throws IOException {
     for (long sequence : onDisk()) {
       if (sequence <= oldest) {
         delete(sequence);
@@ -148,6 +196,7 @@ final class Segments {
   /** One at a time and durably, so that a crash leaves no gap in the sequence. */
   private void delete(long sequence) throws IOException {
     Files.delete(SegmentFile.path(folder, sequence));
+    revisions.setCount(sequence, 0);
     DurableFiles.sync(folder);
   }
 

@@ -4,22 +4,52 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.LoggerFactory;
 
 /** Large values that the gate has yet to admit. A sealed one's name ends in its CRC-32C. */
 public final class Staging {
   private final Path folder;
+  private final Set<Open> open = ConcurrentHashMap.newKeySet();
 
   /** Opens the folder, and removes what an earlier process left there. */
   public Staging(Path folder) throws IOException {
     this.folder = folder;
     DurableFiles.createFolder(folder);
     MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** An upload that has not been sealed or closed. */
+  public interface Open {
+    /** Deletes what it has staged, for good, if a tombstone covers it. */
+    void purge(Tombstones tombstones);
+  }
+
+  public void opened(Open upload) {
+    open.add(upload);
+  }
+
+  public void closed(Open upload) {
+    open.remove(upload);
+  }
+
+  /** Empties erased subjects' uploads, and waits for the gate to settle those that are sealed. */
+  public void purge(Tombstones tombstones, Throttle throttle) throws IOException {
+    open.forEach(upload -> upload.purge(tombstones));
+    for (Path file : MoreFiles.listFiles(folder)) {
+      while (!MoreFiles.getFileExtension(file).isEmpty() && Files.exists(file)) {
+        throttle.pause();
+      }
+    }
+    DurableFiles.sync(folder);
   }
 
   public Path newPath() {

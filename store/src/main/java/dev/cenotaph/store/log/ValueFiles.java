@@ -3,6 +3,7 @@ package dev.cenotaph.store.log;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -15,12 +16,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Values too large for a frame, each in a file named by its record's offset. Thread-safe. */
 public final class ValueFiles {
   private final Path folder;
   private final NavigableMap<Long, Long> sizes = new ConcurrentSkipListMap<>();
+  private final AtomicLong purges = new AtomicLong();
 
   public ValueFiles(Path folder) throws IOException {
     this.folder = folder;
@@ -68,6 +73,35 @@ public final class ValueFiles {
 
   long bytesAfter(long offset) {
     return sizes.tailMap(offset, false).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Deletes the files of a stretch of the log, except those that its records still name. */
+  void purge(long after, long last, Set<Long> needed) throws IOException {
+    Map<Long, Long> unneeded =
+        Maps.filterKeys(sizes.subMap(after, false, last, true), at -> !needed.contains(at));
+    if (!unneeded.isEmpty()) {
+      purges.incrementAndGet();
+      delete(unneeded);
+    }
+  }
+
+  /** Rises before a purge deletes a file, which a frame that was read earlier may still name. */
+  public long purges() {
+    return purges.get();
+  }
+
+  /** The highest offset that has a file, or 0. */
+  public long newest() {
+    return Objects.requireNonNullElse(sizes.floorKey(Long.MAX_VALUE), 0L);
+  }
+
+  public boolean holdsAnyThrough(long offset) {
+    return sizes.floorKey(offset) != null;
+  }
+
+  /** Makes the deletions so far durable. */
+  public void syncFolder() throws IOException {
+    DurableFiles.sync(folder);
   }
 
   public void deleteThrough(long offset) throws IOException {

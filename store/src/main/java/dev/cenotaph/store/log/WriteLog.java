@@ -2,6 +2,8 @@ package dev.cenotaph.store.log;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -147,6 +149,15 @@ public final class WriteLog implements Closeable {
       segments.dropOldest();
     }
     files.deleteThrough(startOffset());
+  }
+
+  /**
+   * Removes the records that tombstones cover, up to an offset that the engine has applied. It
+   * blocks, alongside every other call but {@link #close}, and one thread at a time may call.
+   */
+  public void purge(long through, Tombstones tombstones, Throttle throttle) throws IOException {
+    Appender appender = Objects.requireNonNull(writer, "the log has not begun").appender();
+    new LogPurge(segments, appender, files, tombstones, throttle).run(through);
   }
 
   @Override

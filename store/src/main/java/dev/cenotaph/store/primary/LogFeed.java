@@ -36,9 +36,10 @@ record LogFeed(Term term, WriteLog log, Outbound<LogPiece> out) {
     }
     try (LogReader reader = log.readAfter(from.offset())) {
       for (int idlePolls = 0; term.soundLog() != null; ) {
+        long purges = log.valueFiles().purges();
         List<Frame> frames = reader.read();
         if (!frames.isEmpty() || idlePolls++ % POLLS_PER_HEARTBEAT == 0) {
-          send(frames);
+          send(frames, purges);
         }
         if (!reader.behind()) {
           Uninterruptibles.sleepUninterruptibly(POLL);
@@ -52,7 +53,7 @@ record LogFeed(Term term, WriteLog log, Outbound<LogPiece> out) {
     }
   }
 
-  private void send(List<Frame> frames) throws IOException {
+  private void send(List<Frame> frames, long purgesBefore) throws IOException {
     LogPiece.Builder message = piece();
     for (Frame frame : frames) {
       for (long offset : log.valueFiles().offsetsIn(frame)) {
@@ -66,6 +67,10 @@ record LogFeed(Term term, WriteLog log, Outbound<LogPiece> out) {
               .setLast(frame.last())
               .setFencePosition(frame.fencePosition())
               .setRecords(frame.records()));
+    }
+    if (!frames.isEmpty() && log.valueFiles().purges() != purgesBefore) {
+      // A replica would take a missing side file for damage, and reseed. This way it asks again.
+      throw Status.ABORTED.withDescription("The log was purged meanwhile").asRuntimeException();
     }
     out.send(message.build());
   }

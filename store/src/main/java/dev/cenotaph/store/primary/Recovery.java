@@ -26,6 +26,8 @@ final class Recovery {
    */
   private static final long OFFSETS_SKIPPED = 1L << 40;
 
+  static final String LOST_PREFIX = "lost-";
+
   /** Whether the data can roll forward. */
   sealed interface Result {}
 
@@ -85,9 +87,9 @@ final class Recovery {
   static void restartHistory(Parts parts) throws IOException {
     Path folder = parts.layout().writes();
     if (Files.exists(folder)) {
-      Path aside = folder.resolveSibling("lost-" + System.currentTimeMillis());
+      Path aside = folder.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
       DurableFiles.rename(folder, aside);
-      LOG.warn("What was left of the log is now in {}. Delete it once it is of no use.", aside);
+      LOG.warn("What was left of the log is now in {}. The next purge deletes it.", aside);
     }
     DataFolder data = parts.data();
     Backup backup = parts.backups().newest().orElse(null);

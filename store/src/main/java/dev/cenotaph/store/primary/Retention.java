@@ -29,7 +29,7 @@ final class Retention {
       covered = newest.marker().offset();
       allowedBytes = Math.max(allowedBytes, newest.bytes() / STORE_BYTES_PER_LOG_BYTE);
     }
-    if (log.bytesAfter(covered) >= allowedBytes) {
+    if (log.bytesAfter(covered) >= allowedBytes || parts.backups().newestIsAgeing()) {
       session.backup();
     }
   }

@@ -45,7 +45,7 @@ final class Term implements Closeable {
     if (log != null && log.tailDamage() == null) {
       log.begin(this::apply, parts.tuning().segmentBytes());
     }
-    session = new Session(parts);
+    session = new Session(parts, new LogTrail(parts, this::soundLog));
     if (log != null) {
       roller.setDaemon(true);
       roller.start();

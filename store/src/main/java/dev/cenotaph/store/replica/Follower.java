@@ -58,7 +58,7 @@ final class Follower implements Closeable {
   Follower(Parts parts) throws IOException {
     this.parts = parts;
     files = new ValueFiles(parts.layout().log().resolve("received"));
-    session = new Session(parts);
+    session = new Session(parts, new ReceivedTrail(files, parts.data()));
     String store = Objects.requireNonNull(parts.identity().store().primary());
     var primary = parts.config().cluster().nodesOf(store).get(parts.identity().shard());
     channel = Channels.peer(parts.config(), primary.rpc());
@@ -101,6 +101,8 @@ final class Follower implements Closeable {
       try (Context.CancellableContext calls = Context.current().withCancellation()) {
         Context outer = calls.attach();
         try {
+          // A fetch that failed has left rows that no sweep or purge reaches.
+          parts.data().tidy();
           channel.resetConnectBackoff();
           if (!follow()) {
             // Each attempt may cost the primary a backup.

@@ -70,7 +70,7 @@ final class ScriptedStore implements Store {
   }
 
   @Override
-  public Upload upload() {
+  public Upload upload(String subject, long generation) {
     openUploads.incrementAndGet();
     int limit = spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
     return new Upload() {
@@ -126,7 +126,12 @@ final class ScriptedStore implements Store {
 
   @Override
   public CompletableFuture<BackupInfo> backup() {
-    return CompletableFuture.completedFuture(new BackupInfo("/backups/1", 7, 0));
+    return CompletableFuture.completedFuture(new BackupInfo("/backups/1", 7, 0, 1, 0));
+  }
+
+  @Override
+  public CompletableFuture<List<BackupInfo>> scrub() {
+    return backup().thenApply(List::of);
   }
 
   @Override

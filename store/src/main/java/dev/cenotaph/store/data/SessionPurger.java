@@ -1,0 +1,63 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.PurgeMark;
+import dev.cenotaph.participant.Purger;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
+import java.io.IOException;
+import java.util.concurrent.CancellationException;
+
+/** Purges one session's engine, and the files that feed it. */
+final class SessionPurger implements Purger {
+  private final Session session;
+  private final JournaledEngine engine;
+  private final Trail trail;
+  private final PurgeMark mark;
+  private volatile boolean stopped;
+
+  SessionPurger(Session session, JournaledEngine engine, Trail trail, DataFolder data) {
+    this.session = session;
+    this.engine = engine;
+    this.trail = trail;
+    mark = new PurgeMark(data.current());
+  }
+
+  @Override
+  public synchronized void purge(Positions swept, Tombstones tombstones, Throttle pace)
+      throws IOException {
+    Throttle throttle =
+        () -> {
+          checkRunning();
+          pace.rest();
+        };
+    checkRunning();
+    if (!session.opened()) {
+      throw new IOException("The node's data has not caught up, so it cannot purge");
+    }
+    // After this, no crash needs a swept row's record again, or brings its bytes back.
+    session.checkpoint();
+    trail.purge(session.checkpointOffset(), swept, tombstones, throttle);
+    engine.purge(swept, tombstones, throttle);
+  }
+
+  @Override
+  public Positions purged() throws IOException {
+    return trail.purgedOf(mark.read());
+  }
+
+  /** Waits for a purge in progress to stop at its next step. None starts afterwards. */
+  void stop() {
+    stopped = true;
+    synchronized (this) {
+      // Holding the lock is the wait.
+    }
+  }
+
+  private void checkRunning() {
+    if (stopped) {
+      throw new CancellationException("The node is closing its data");
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.cenotaph.store.log;
+
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Replaces each segment that has records of erased generations by a copy without them. Every frame
+ * stays, with its offsets, even if it is left empty, so every checkpoint, backup and replica still
+ * has its place. The gate would refuse the dropped records on any replay, so the old segment and
+ * the new one roll forward alike, and a crash may leave either.
+ */
+final class LogPurge {
+  private static final int BYTES_PER_SYNC = 4 << 20;
+
+  private final Segments segments;
+  private final Appender appender;
+  private final ValueFiles files;
+  private final Tombstones tombstones;
+  private final Throttle throttle;
+
+  private interface Visitor {
+    /** Says whether to go on. */
+    boolean visit(Frame frame) throws IOException;
+  }
+
+  LogPurge(
+      Segments segments,
+      Appender appender,
+      ValueFiles files,
+      Tombstones tombstones,
+      Throttle throttle) {
+    this.segments = segments;
+    this.appender = appender;
+    this.files = files;
+    this.tombstones = tombstones;
+    this.throttle = throttle;
+  }
+
+  /**
+   * Purges the records up to an offset.
+   *
+   * @param through the end of a frame that the engine has applied, so that it needs no side file
+   */
+  void run(long through) throws IOException {
+    segments.dropStrays();
+    for (Map.Entry<Long, Long> segment : segments.startingBefore(through).entrySet()) {
+      try {
+        purge(segment.getValue(), segment.getKey(), through);
+      } catch (IOException e) {
+        // Retention may drop a segment meanwhile, which does as well.
+        if (segments.start() <= segment.getKey()) {
+          throw e;
+        }
+      } finally {
+        segments.dropStrays();
+      }
+    }
+    files.deleteThrough(segments.start());
+    files.syncFolder();
+  }
+
+  private void purge(long sequence, long after, long through) throws IOException {
+    long last = Math.min(segments.nextStart(after), through);
+    Set<Long> needed = new HashSet<>();
+    boolean clean =
+        read(sequence, after, last, frame -> Records.without(frame, tombstones, needed) == null);
+    if (!clean) {
+      needed.clear();
+      rewrite(sequence, after, last, needed);
+    }
+    // Also after a crash that left the new segment beside the old one's side files.
+    files.purge(after, last, needed);
+  }
+
+  private void rewrite(long sequence, long after, long last, Set<Long> needed) throws IOException {
+    while (!appender.leave(sequence)) {
+      throttle.pause();
+    }
+    // In this order, because the log grows: a segment that starts later lowers the answer.
+    long end = Math.min(appender.offset(), segments.nextStart(after));
+    try (SegmentFile copy = segments.draft(sequence)) {
+      read(
+          sequence,
+          after,
+          end,
+          frame -> {
+            Frame kept = frame.last() > last ? null : Records.without(frame, tombstones, needed);
+            long before = copy.size();
+            // Small steps keep the disk's queue short for the syncs that clients wait on.
+            if (copy.append(kept == null ? frame : kept) / BYTES_PER_SYNC
+                != before / BYTES_PER_SYNC) {
+              copy.sync();
+            }
+            return true;
+          });
+      copy.sync();
+    }
+    segments.replaceByDraft(sequence);
+  }
+
+  /** Visits the frames between two offsets. Returns false if told to stop. */
+  private boolean read(long sequence, long after, long last, Visitor visitor) throws IOException {
+    try (SegmentFile file = segments.open(sequence)) {
+      long position = SegmentFile.FIRST_FRAME;
+      for (long offset = after; offset < last; ) {
+        SegmentFile.Header header = file.header(position);
+        Frame frame = header == null || header.after() != offset ? null : file.frame(header);
+        if (header == null || frame == null) {
+          throw file.damagedAt(position);
+        }
+        if (!visitor.visit(frame)) {
+          return false;
+        }
+        position = header.end();
+        offset = frame.last();
+        throttle.rest();
+      }
+      return true;
+    }
+  }
+}

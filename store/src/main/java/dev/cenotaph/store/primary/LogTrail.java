@@ -1,0 +1,46 @@
+package dev.cenotaph.store.primary;
+
+import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.PurgeMark;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.data.Folders;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.Trail;
+import dev.cenotaph.store.log.WriteLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
+record LogTrail(Parts parts, Supplier<@Nullable WriteLog> soundLog) implements Trail {
+  @Override
+  public void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
+      throws IOException {
+    WriteLog log = soundLog.get();
+    if (log == null) {
+      throw new IOException("The node has no sound log, so it cannot purge");
+    }
+    parts.staging().purge(tombstones, throttle);
+    log.purge(through, tombstones, throttle);
+    for (Path folder : MoreFiles.listFiles(parts.layout().log())) {
+      if (folder.getFileName().toString().startsWith(Recovery.LOST_PREFIX)) {
+        Folders.delete(folder);
+      }
+    }
+    DurableFiles.sync(parts.layout().log());
+    mark().write(swept);
+  }
+
+  @Override
+  public Positions purgedOf(Positions inData) throws IOException {
+    return inData.intersect(mark().read());
+  }
+
+  private PurgeMark mark() {
+    return new PurgeMark(parts.layout().writes());
+  }
+}

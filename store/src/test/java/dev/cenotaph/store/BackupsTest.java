@@ -1,0 +1,152 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.PurgeTest.MARKER;
+import static dev.cenotaph.store.PurgeTest.interleave;
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.BackupCatalog.Entry;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.contract.Residue;
+import dev.cenotaph.protocol.config.Schedule;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.Tuning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups' retention and scrubbing. */
+class BackupsTest {
+  private static final Schedule ONE_SECOND = new Schedule(null, 1);
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @EnumSource(StoreKind.class)
+  void aScrubbedBackupRestoresAndRollsForward(StoreKind kind) throws Exception {
+    try (TestNode node = new TestNode(dir, kind)) {
+      node.serve(NO_TRIMMING);
+      interleave(node, 0, 5);
+      node.store().backup().get();
+      interleave(node, 5, 10);
+      BackupInfo taken = node.store().backup().get();
+      interleave(node, 10, 15);
+      node.erased.add("ann");
+      assertThat(residue(node)).isNotEmpty();
+
+      List<BackupInfo> scrubbed = node.store().scrub().get();
+
+      assertThat(residue(node)).isEmpty();
+      assertThat(scrubbed).hasSize(2);
+      assertThat(scrubbed.get(1))
+          .usingRecursiveComparison()
+          .ignoringFields("scrubbedAtMs")
+          .isEqualTo(taken);
+      assertThat(catalog(node)).extracting(Entry::purged).containsOnly(Positions.of(1));
+      assertThat(catalog(node)).extracting(Entry::swept).containsOnly(Positions.NONE);
+      assertThat(node.store().scrub().get()).as("nothing new to scrub").isEqualTo(scrubbed);
+      assertThat(node.store().count("ann").get()).as("the live rows are not its job").isEqualTo(15);
+      node.close();
+      Restore.newest(node.config());
+      node.serve(NO_TRIMMING);
+      assertThat(node.keysOf("bob")).isEqualTo(keys(0, 15));
+      assertThat(node.store().count("ann").get()).isZero();
+    }
+  }
+
+  @ParameterizedTest(name = "after the switch: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCrashDuringAScrubLeavesOneSnapshotAndTheTruthAboutIt(boolean switched) throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.serve(NO_TRIMMING);
+      interleave(node, 0, 5);
+      Path backup = Path.of(node.store().backup().get().path());
+      Path before = dir.resolve("before");
+      TestNode.copy(backup, before);
+      node.erased.add("ann");
+      node.store().scrub().get();
+      node.close();
+      TestNode.copy(before.resolve("data"), backup.resolve("data"));
+      if (!switched) {
+        Files.write(
+            backup.resolve("backup.json"), Files.readAllBytes(before.resolve("backup.json")));
+        Files.delete(backup.resolve("data-1/checkpoint"));
+      }
+      TestNode.delete(node.layout().data());
+
+      node.serve(NO_TRIMMING);
+
+      assertThat(node.keysOf("bob")).isEqualTo(keys(0, 5));
+      assertThat(residue(node).isEmpty()).isEqualTo(switched);
+      assertThat(catalog(node).get(0).purged().contains(1)).isEqualTo(switched);
+      node.store().scrub().get();
+      assertThat(residue(node)).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyABackupTakenAfterThePurgeIsSaidToLackTheBytes() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.serve(NO_TRIMMING);
+      interleave(node, 0, 5);
+      node.erased.add("ann");
+      node.sweep();
+      node.store().backup().get();
+      node.purge(Throttle.NONE);
+      node.store().backup().get();
+
+      assertThat(catalog(node)).extracting(Entry::swept).containsOnly(Positions.of(1));
+      assertThat(catalog(node))
+          .extracting(Entry::purged)
+          .containsExactly(Positions.NONE, Positions.of(1));
+      assertThat(residue(node)).isNotEmpty().allMatch(file -> file.startsWith("0000000001"));
+    }
+  }
+
+  @Test
+  void aPrimaryTakesAFreshBackupBeforeItsLastExpiresAndAReplicaJustDeletes() throws Exception {
+    Tuning trimming = new Tuning(8192, Long.MAX_VALUE, 0, Duration.ZERO, 1);
+    try (TestNode primary = new TestNode(dir, StoreKind.APPEND_LOG);
+        TestNode replica = primary.replica()) {
+      primary.schedule = ONE_SECOND;
+      replica.schedule = ONE_SECOND;
+      primary.serve(trimming);
+      replica.serve(trimming);
+      primary.put("bob", 0, 40);
+      Path first = Path.of(primary.store().backup().get().path());
+      Path replicas = Path.of(replica.store().backup().get().path());
+
+      until(() -> Files.notExists(first) && Files.notExists(replicas));
+      until(() -> primary.store().status().logStartOffset() > 0 && catalog(replica).isEmpty());
+
+      // It is down for longer than its backups last, and loses its data meanwhile.
+      primary.close();
+      long expiresAtMs =
+          catalog(primary).stream().mapToLong(Entry::expiresAtMs).max().orElseThrow();
+      until(() -> System.currentTimeMillis() > expiresAtMs);
+      TestNode.delete(primary.layout().data());
+      primary.serve(trimming);
+      assertThat(primary.keysOf("bob")).isEqualTo(keys(0, 40));
+      until(() -> catalog(primary).stream().allMatch(entry -> entry.takenAtMs() > expiresAtMs));
+      assertThat(catalog(primary)).isNotEmpty();
+    }
+  }
+
+  private static List<Entry> catalog(TestNode node) throws IOException {
+    return node.custody().backups().backups();
+  }
+
+  private static List<String> residue(TestNode node) throws IOException {
+    return Residue.find(node.layout().backups(), MARKER, Residue.Decoder.NONE);
+  }
+}
