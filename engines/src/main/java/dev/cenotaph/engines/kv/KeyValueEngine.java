@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.rocksdb.RocksDBException;
 
 /**
  * One row for each subject and key, in RocksDB. An entry's key is made by {@link RowKeys}, and its
@@ -26,8 +25,8 @@ import org.rocksdb.RocksDBException;
  * <p>Writes and deletes never read. Replayed in order over newer rows, they end at the same state.
  */
 public final class KeyValueEngine implements RowEngine {
-  private static final Rocks.Family ROWS = new Rocks.Family("rows-1", Rocks.Layout.BY_SUBJECT);
-  private static final int HEADER_BYTES = 2 * Long.BYTES;
+  private static final Rocks.Family ROWS = new Rocks.Family("rows-1", Rocks.Layout.STAGED);
+  static final int HEADER_BYTES = 2 * Long.BYTES;
   private static final Listing LISTING =
       new Listing(entry -> decode(entry.key(), entry.value()), RowKeys::cursor);
 
@@ -35,54 +34,56 @@ public final class KeyValueEngine implements RowEngine {
   private final Table rows;
   private final Batch batch;
   private final Sweeper sweeper;
+  private final Staging staging;
 
   public KeyValueEngine(Path folder) throws IOException {
     rocks = new Rocks(folder, List.of(ROWS));
     rows = rocks.table(ROWS);
     batch = rocks.newBatch();
     sweeper = new Sweeper(rows, batch, entry -> {});
+    staging = new Staging(rows, rocks.newBatch());
   }
 
   @Override
   public void apply(List<Change> changes) throws IOException {
     rocks.call(
         () -> {
-          batch.begin();
+          staging.add(changes);
           for (Change change : changes) {
             if (change instanceof Change.Put put) {
-              add(put);
-            } else if (change instanceof Change.Delete delete) {
-              batch.delete(rows, RowKeys.of(delete.subject(), delete.key()));
+              sweeper.written(put.subject(), put.generation());
             }
           }
-          batch.write();
           return true;
         });
   }
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    return rocks.call(() -> sweeper.sweep(targets, limit));
+    return reading(subjectsOf(targets), () -> sweeper.sweep(targets, limit));
   }
 
   @Override
   public void flush() throws IOException {
+    releaseAll();
     rocks.flush();
   }
 
   @Override
   public void snapshot(Path folder) throws IOException {
+    releaseAll();
     rocks.snapshot(folder);
   }
 
   @Override
   public Verifier verifier() {
-    return new KeyValueVerifier(rocks, rows);
+    Verifier stored = new KeyValueVerifier(rocks, rows);
+    return targets -> reading(subjectsOf(targets), () -> stored.count(targets));
   }
 
   @Override
   public RowScan rawScan() {
-    return new KeyValueScan(rocks, rows, batch);
+    return new KeyValueScan(rocks, rows, batch, staging);
   }
 
   @Override
@@ -93,19 +94,19 @@ public final class KeyValueEngine implements RowEngine {
   @Override
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
     byte[] entry = RowKeys.of(subject, key);
-    return rocks
-        .call(() -> Optional.ofNullable(rows.get(entry)))
+    return reading(List.of(subject), () -> Optional.ofNullable(rows.get(entry)))
         .map(value -> decode(entry, value))
         .filter(row -> filter.shows(subject, row.generation()));
   }
 
   @Override
   public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return rocks.call(() -> LISTING.ofSubject(rows, subject, cursor, limit, filter));
+    return reading(List.of(subject), () -> LISTING.ofSubject(rows, subject, cursor, limit, filter));
   }
 
   @Override
   public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    releaseAll();
     return rocks.call(() -> LISTING.from(rows, RowKeys.resume(new byte[0], cursor), limit, filter));
   }
 
@@ -113,14 +114,27 @@ public final class KeyValueEngine implements RowEngine {
   public void close() {
     rocks.close();
     batch.close();
+    staging.close();
   }
 
-  private void add(Change.Put put) throws IOException, RocksDBException {
-    ByteString bytes = put.value().load();
-    bytes.copyTo(
-        batch.value(HEADER_BYTES + bytes.size()).putLong(put.generation()).putLong(put.offset()));
-    batch.put(rows, RowKeys.of(put.subject(), put.key()));
-    sweeper.written(put.subject(), put.generation());
+  private <T> T reading(List<String> subjects, Rocks.Work<T> work) throws IOException {
+    return rocks.call(
+        () -> {
+          staging.release(subjects);
+          return work.run();
+        });
+  }
+
+  private void releaseAll() throws IOException {
+    rocks.call(
+        () -> {
+          staging.releaseAll();
+          return true;
+        });
+  }
+
+  private static List<String> subjectsOf(List<Target> targets) {
+    return targets.stream().map(Target::subject).toList();
   }
 
   private static StoredRow decode(byte[] entry, byte[] value) {

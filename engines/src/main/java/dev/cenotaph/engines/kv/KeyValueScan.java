@@ -13,12 +13,15 @@ import java.util.List;
  * Reads the table in key order, with no filter. It takes the subject from the key's text, so it
  * also finds an entry whose hash is wrong, which no look-up would.
  */
-record KeyValueScan(Rocks rocks, Table table, Batch batch) implements RowScan {
+record KeyValueScan(Rocks rocks, Table table, Batch batch, Staging staging) implements RowScan {
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
     byte[] from = RowKeys.entryOf(cursor);
     return rocks.call(
         () -> {
+          if (cursor.isEmpty()) {
+            staging.releaseAll();
+          }
           List<Row> rows = new ArrayList<>();
           try (Scanner entries = table.inOrder()) {
             for (boolean more = entries.seek(new byte[0], from); more; more = entries.next()) {
@@ -41,6 +44,7 @@ record KeyValueScan(Rocks rocks, Table table, Batch batch) implements RowScan {
   public long remove(List<Row> rows) throws IOException {
     return rocks.call(
         () -> {
+          staging.releaseAll();
           long removed = 0;
           batch.begin();
           for (Row row : new HashSet<>(rows)) {

@@ -32,6 +32,8 @@ public final class Rocks implements AutoCloseable {
   public enum Layout {
     /** Keys made by {@link RowKeys}. */
     BY_SUBJECT,
+    /** The same, but they come sorted, through {@link Staging}. */
+    STAGED,
     /** Keys that mostly rise. */
     IN_ORDER
   }
@@ -137,7 +139,7 @@ public final class Rocks implements AutoCloseable {
         () -> {
           for (Family family : families) {
             // A levelled table takes no other compaction meanwhile, so it rests only afterwards.
-            Throttle pace = family.layout() == Layout.BY_SUBJECT ? purge.throttle() : Throttle.NONE;
+            Throttle pace = family.layout() == Layout.IN_ORDER ? Throttle.NONE : purge.throttle();
             tuning.compactor.rewrite(db, table(family).handle, pace);
             purge.throttle().rest();
           }

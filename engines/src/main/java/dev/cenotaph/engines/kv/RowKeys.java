@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -26,6 +27,10 @@ public final class RowKeys {
 
   public static byte[] of(String subject, String key) {
     return start(subject, key.length() + 1).put(key.getBytes(US_ASCII)).array();
+  }
+
+  static long hash(byte[] entry) {
+    return Longs.fromByteArray(entry);
   }
 
   public static String subject(byte[] entry) {

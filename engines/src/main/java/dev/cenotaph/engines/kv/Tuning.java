@@ -21,9 +21,9 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.WriteOptions;
 
 /**
- * One database's RocksDB options. Its memory is the cache, up to {@link #MEMTABLES} memtables a
- * table, and the Bloom filters: under two bytes for each subject in each file, so at most that for
- * each row. They stay out of the cache, where finding them made an absent subject twice as dear.
+ * One database's RocksDB options. Its memory is the cache, each table's memtables, and the Bloom
+ * filters: under two bytes for each subject in each file, so at most that for each row. They stay
+ * out of the cache, where finding them made an absent subject twice as dear.
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
@@ -33,6 +33,11 @@ final class Tuning implements AutoCloseable {
   private static final long MEMTABLE_BYTES = 16 * MIB;
 
   private static final int MEMTABLES = 12;
+
+  /** Sorted inserts do not pay for size, and a larger flush saves a round of compaction. */
+  private static final long STAGED_MEMTABLE_BYTES = 64 * MIB;
+
+  private static final int STAGED_MEMTABLES = 5;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
@@ -73,7 +78,10 @@ final class Tuning implements AutoCloseable {
             .setBlockSize(16 << 10)
             .setBlockCache(cache)
             .setIndexType(IndexType.kTwoLevelIndexSearch);
-    if (layout == Rocks.Layout.BY_SUBJECT) {
+    if (layout == Rocks.Layout.STAGED) {
+      options.setWriteBufferSize(STAGED_MEMTABLE_BYTES).setMaxWriteBufferNumber(STAGED_MEMTABLES);
+    }
+    if (layout != Rocks.Layout.IN_ORDER) {
       blocks.setFilterPolicy(own(new BloomFilter(14))).setWholeKeyFiltering(false);
       options
           .useFixedLengthPrefixExtractor(RowKeys.HASH_BYTES)
@@ -88,6 +96,9 @@ final class Tuning implements AutoCloseable {
     options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setNumLevels(24)
+        // A flushed file is soon rewritten, so only compactions compress.
+        .setCompressionPerLevel(
+            List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
         .setTargetFileSizeBase(64 * MIB)
         .setLevel0FileNumCompactionTrigger(12)
         .setCompactionOptionsUniversal(

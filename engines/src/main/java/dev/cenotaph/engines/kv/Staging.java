@@ -1,0 +1,183 @@
+package dev.cenotaph.engines.kv;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.Change;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Holds changes back so that RocksDB gets them in key order. Inserted at random, a row misses the
+ * processor's cache all the way down the memtable's skip list, and again when that is flushed.
+ *
+ * <p>Nothing reads the changes here: whoever is about to read the table first writes out those that
+ * concern it. A subject's changes keep their order. Thread-safe, inside {@link Rocks#call}.
+ */
+final class Staging implements AutoCloseable {
+  /** A bin takes a range of subjects' hashes, and so of keys. */
+  private static final int BIN_BITS = 7;
+
+  /** Writing out a bin takes about a millisecond. */
+  private static final int BIN_BYTES = 256 << 10;
+
+  /** The low bits of a slot, which say where in the bin its change is. The rest is hash. */
+  private static final long POSITION_MASK = BIN_BYTES - 1;
+
+  private static final int LENGTHS_BYTES = 2 * Integer.BYTES;
+  private static final int DELETION = -1;
+
+  /** Fair, or a flush that goes from bin to bin would keep the engine loop out until its end. */
+  private final Lock lock = new ReentrantLock(true);
+
+  private final Table table;
+  private final Batch batch;
+  private final List<Bin> bins = Stream.generate(Bin::new).limit(1 << BIN_BITS).toList();
+
+  /** A change is the lengths of its key and value, and then both. */
+  private static final class Bin {
+    ByteBuffer changes = ByteBuffer.allocate(0);
+    long[] slots = new long[16];
+    int size;
+  }
+
+  Staging(Table table, Batch batch) {
+    this.table = table;
+    this.batch = batch;
+  }
+
+  void add(List<Change> changes) throws IOException, RocksDBException {
+    lock.lock();
+    try {
+      for (Change change : changes) {
+        add(change);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Writes out these subjects' changes. */
+  void release(List<String> subjects) throws RocksDBException {
+    long[] hashes = subjects.stream().mapToLong(s -> RowKeys.hash(RowKeys.prefix(s))).toArray();
+    lock.lock();
+    try {
+      for (long hash : hashes) {
+        release(binOf(hash), hash & ~POSITION_MASK);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Writes out every change that was added before the call. Others may run between bins. */
+  void releaseAll() throws RocksDBException {
+    for (Bin bin : bins) {
+      lock.lock();
+      try {
+        empty(bin);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    batch.close();
+  }
+
+  private void add(Change change) throws IOException, RocksDBException {
+    if (change instanceof Change.Put put) {
+      ByteString bytes = put.value().load();
+      int length = KeyValueEngine.HEADER_BYTES + bytes.size();
+      bytes.copyTo(
+          reserve(RowKeys.of(put.subject(), put.key()), length)
+              .putLong(put.generation())
+              .putLong(put.offset()));
+    } else if (change instanceof Change.Delete delete) {
+      reserve(RowKeys.of(delete.subject(), delete.key()), DELETION);
+    }
+  }
+
+  /** Returns the buffer to which the value must next be added. */
+  private ByteBuffer reserve(byte[] key, int valueLength) throws RocksDBException {
+    long hash = RowKeys.hash(key);
+    Bin bin = binOf(hash);
+    int bytes = LENGTHS_BYTES + key.length + Math.max(0, valueLength);
+    if (bin.changes.position() + bytes > BIN_BYTES) {
+      empty(bin);
+    }
+    if (bin.changes.remaining() < bytes) {
+      int needed = bin.changes.position() + bytes;
+      bin.changes =
+          ByteBuffer.allocate(Math.max(needed, Math.min(2 * needed, BIN_BYTES)))
+              .put(bin.changes.flip());
+    }
+    if (bin.size == bin.slots.length) {
+      bin.slots = Arrays.copyOf(bin.slots, 2 * bin.size);
+    }
+    bin.slots[bin.size++] = (hash & ~POSITION_MASK) | bin.changes.position();
+    return bin.changes.putInt(key.length).putInt(valueLength).put(key);
+  }
+
+  /** A slot goes only after the write, so a reader's failure loses nothing. */
+  private void release(Bin bin, long hashBits) throws RocksDBException {
+    long[] slots = bin.slots;
+    int first = 0;
+    while (first < bin.size && (slots[first] & ~POSITION_MASK) != hashBits) {
+      first++;
+    }
+    if (first == bin.size) {
+      return;
+    }
+    batch.begin();
+    for (int i = first; i < bin.size; i++) {
+      if ((slots[i] & ~POSITION_MASK) == hashBits) {
+        addToBatch(bin, slots[i]);
+      }
+    }
+    batch.write();
+    int kept = first;
+    for (int i = first; i < bin.size; i++) {
+      if ((slots[i] & ~POSITION_MASK) != hashBits) {
+        slots[kept++] = slots[i];
+      }
+    }
+    bin.size = kept;
+  }
+
+  private void empty(Bin bin) throws RocksDBException {
+    Arrays.sort(bin.slots, 0, bin.size);
+    batch.begin();
+    for (int i = 0; i < bin.size; i++) {
+      addToBatch(bin, bin.slots[i]);
+    }
+    batch.write();
+    bin.size = 0;
+    // Only a single large value makes a bin outgrow its size.
+    bin.changes = bin.changes.capacity() > BIN_BYTES ? ByteBuffer.allocate(0) : bin.changes.clear();
+  }
+
+  private void addToBatch(Bin bin, long slot) throws RocksDBException {
+    int at = (int) (slot & POSITION_MASK);
+    int keyAt = at + LENGTHS_BYTES;
+    int valueAt = keyAt + bin.changes.getInt(at);
+    int valueLength = bin.changes.getInt(at + Integer.BYTES);
+    byte[] key = Arrays.copyOfRange(bin.changes.array(), keyAt, valueAt);
+    if (valueLength == DELETION) {
+      batch.delete(table, key);
+    } else {
+      batch.value(valueLength).put(bin.changes.array(), valueAt, valueLength);
+      batch.put(table, key);
+    }
+  }
+
+  private Bin binOf(long hash) {
+    return bins.get((int) (hash >>> (Long.SIZE - BIN_BITS)));
+  }
+}

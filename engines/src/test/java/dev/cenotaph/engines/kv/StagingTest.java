@@ -1,0 +1,57 @@
+package dev.cenotaph.engines.kv;
+
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.readAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.Rows;
+import dev.cenotaph.engines.StoredRow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StagingTest {
+  /** Subjects share bins, which overflow, are partly read, and meet values larger than they are. */
+  @Test
+  void changesToAKeyKeepTheirOrderHoweverTheyAreWrittenOut(@TempDir Path folder)
+      throws IOException {
+    Random random = new Random(1);
+    Map<String, Change.Put> expected = new HashMap<>();
+    try (RowEngine engine = new KeyValueEngine(folder)) {
+      for (int offset = 1; offset <= 20_000; offset++) {
+        String subject = "s" + random.nextInt(300);
+        String key = "k" + random.nextInt(3);
+        switch (random.nextInt(10)) {
+          case 0 -> {
+            engine.apply(List.of(new Change.Delete(offset, subject, 1, key)));
+            expected.remove(subject + key);
+          }
+          case 1 -> {
+            StoredRow found = engine.get(subject, key, SHOW_ALL).orElse(null);
+            assertThat(found == null ? null : Rows.asPut(found))
+                .isEqualTo(expected.get(subject + key));
+          }
+          default -> {
+            int bytes = random.nextInt(random.nextInt(200) == 0 ? 600_000 : 8000);
+            Change.Put row = put(offset, subject, 1, key, "x".repeat(bytes));
+            engine.apply(List.of(row));
+            expected.put(subject + key, row);
+          }
+        }
+      }
+      engine.flush();
+    }
+    try (RowEngine engine = new KeyValueEngine(folder)) {
+      assertThat(readAll(100, at -> engine.scan(at, 100, SHOW_ALL)))
+          .containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+  }
+}
