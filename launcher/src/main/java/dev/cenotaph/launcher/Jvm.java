@@ -1,6 +1,7 @@
 package dev.cenotaph.launcher;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.sun.management.OperatingSystemMXBean;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -25,6 +26,14 @@ final class Jvm {
 
   /** With more nodes a core than this, the optimising compiler starves the work itself. */
   private static final int CROWDED_NODES_PER_CORE = 4;
+
+  /** With fewer cores a node than this, the JVMs' compilers compete with the work for minutes. */
+  private static final int CORES_FOR_FULL_COMPILING = 4;
+
+  /** Small compilation units, compiled once: a quarter of the optimising compiler's time. */
+  private static final List<String> BRIEF_COMPILING =
+      List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=80", "-XX:InlineSmallCode=800", "-XX:-DoEscapeAnalysis",
+       "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:LoopOptsCount=5");
 
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
 
@@ -57,6 +66,8 @@ final class Jvm {
   private static List<String> sizing(int nodes) {
     int cores = Runtime.getRuntime().availableProcessors();
     int seen = Math.min(cores, MAX_CORES_SEEN);
+    // A busy thread handles many messages each time it wakes.
+    int networkThreads = Ints.constrainToRange(cores / nodes / 2, 1, MAX_CORES_SEEN);
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     // A third of the machine is left for native memory and the page cache.
@@ -68,12 +79,15 @@ final class Jvm {
                 "-Xmx" + heapMib + "m",
                 "-XX:MaxDirectMemorySize=" + MAX_DIRECT_MIB + "m",
                 "-XX:ActiveProcessorCount=" + seen,
-                "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + seen,
-                "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + seen));
+                "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + networkThreads,
+                "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads, "-XX:+UseTransparentHugePages"));
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
             : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+    if (nodes * CORES_FOR_FULL_COMPILING > cores) {
+      options.addAll(BRIEF_COMPILING);
+    }
     return options;
   }
 

@@ -84,6 +84,7 @@ public final class LocalNode {
               .redirectOutput(Redirect.appendTo(folder.output().toFile()));
       // By default glibc keeps up to eight arenas a core, each holding on to freed memory.
       builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
       Process process = builder.start();
       try {
         DurableFiles.replace(folder.pidFile(), (process.pid() + "\n").getBytes(US_ASCII));
