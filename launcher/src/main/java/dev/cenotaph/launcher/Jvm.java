@@ -32,8 +32,14 @@ final class Jvm {
 
   /** Small compilation units, compiled once: a quarter of the optimising compiler's time. */
   private static final List<String> BRIEF_COMPILING =
-      List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=80", "-XX:InlineSmallCode=800", "-XX:-DoEscapeAnalysis",
-       "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:LoopOptsCount=5");
+      List.of(
+          "-XX:MaxInlineLevel=6",
+          "-XX:FreqInlineSize=80",
+          "-XX:InlineSmallCode=800",
+          "-XX:-DoEscapeAnalysis",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:LoopOptsCount=5");
 
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
 
@@ -80,7 +86,8 @@ final class Jvm {
                 "-XX:MaxDirectMemorySize=" + MAX_DIRECT_MIB + "m",
                 "-XX:ActiveProcessorCount=" + seen,
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + networkThreads,
-                "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads, "-XX:+UseTransparentHugePages"));
+                "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads,
+                "-XX:+UseTransparentHugePages"));
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
