@@ -14,8 +14,6 @@ import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -36,28 +34,7 @@ class AppendLogEngineTest extends RowEngineContract {
 
   @Override
   protected void plant(Path folder, Change.Put row) throws Exception {
-    // The record is indexed and sealed under another name, and then changed.
-    String alias = "?".repeat(row.subject().length());
-    Path file;
-    int position;
-    ByteBuffer record = ByteBuffer.allocate(Records.MAX_BYTES);
-    Records.encode(row, row.subject().getBytes(StandardCharsets.ISO_8859_1), record);
-    try (Segments segments = new Segments(folder, 1 << 10)) {
-      segments.append(
-          new Change.Put(row.offset(), alias, row.generation(), row.key(), row.value()));
-      segments.publish();
-      Segment last = segments.all().reverse().get(0);
-      file = folder.resolve(last.state().name().records());
-      position = Place.position(last.end()) - record.position();
-      long place = last.placeOf(row.offset());
-      last.setRemoved(place, true);
-      segments.sealRemovals();
-      last.setRemoved(place, false);
-      segments.flush();
-    }
-    try (SharedFile records = SharedFile.open(file, StandardOpenOption.WRITE)) {
-      records.write(position, record.flip());
-    }
+    StrayRecord.plant(folder, row);
   }
 
   @Override

@@ -32,11 +32,7 @@ class BlobEngineTest extends RowEngineContract {
 
   @Override
   protected void plant(Path folder, Change.Put row) throws Exception {
-    int wrongBucket = (BlobTree.bucketOf(row.subject()) + 1) % BlobTree.BUCKETS;
-    Path subject = Files.createDirectory(new BlobTree(folder).folderIn(wrongBucket, row.subject()));
-    Files.write(
-        new BlobName(row.key(), row.generation(), row.offset()).in(subject),
-        row.value().load().toByteArray());
+    StrayBlob.plant(folder, row);
   }
 
   @Override

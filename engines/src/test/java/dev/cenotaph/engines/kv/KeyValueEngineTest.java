@@ -35,16 +35,7 @@ class KeyValueEngineTest extends RowEngineContract {
 
   @Override
   protected void plant(Path folder, Change.Put row) throws Exception {
-    Rocks.Family family = new Rocks.Family("rows-1", Rocks.Layout.BY_SUBJECT);
-    try (Rocks rocks = new Rocks(folder, List.of(family));
-        Batch batch = rocks.newBatch()) {
-      byte[] key = RowKeys.of(row.subject(), row.key());
-      key[0] ^= 1;
-      batch.value(2 * Long.BYTES).putLong(row.generation()).putLong(row.offset());
-      batch.put(rocks.table(family), key);
-      batch.write();
-      rocks.flush();
-    }
+    StrayEntry.plant(folder, row);
   }
 
   @Override

@@ -10,8 +10,6 @@ import com.google.common.base.Ticker;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
-import dev.cenotaph.engines.kv.Batch;
-import dev.cenotaph.engines.kv.Rocks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,15 +37,7 @@ class QueueEngineTest extends RowEngineContract {
 
   @Override
   protected void plant(Path folder, Change.Put row) throws Exception {
-    try (Rocks rocks = new Rocks(folder, JobTables.FAMILIES);
-        Batch batch = rocks.newBatch()) {
-      var job =
-          new StoredRow(row.offset(), row.subject(), row.generation(), row.key(), row.value(), 0);
-      new Job(job, false).encode(batch);
-      batch.put(JobTables.of(rocks).records(), JobTables.idKey(row.offset()));
-      batch.write();
-      rocks.flush();
-    }
+    StrayJob.plant(folder, row);
   }
 
   @Override

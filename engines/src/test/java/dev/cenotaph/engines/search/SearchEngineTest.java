@@ -16,11 +16,6 @@ import dev.cenotaph.engines.kv.KeyValueEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.lucene.document.Document;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,12 +31,7 @@ class SearchEngineTest extends RowEngineContract {
 
   @Override
   protected void plant(Path folder, Change.Put row) throws Exception {
-    Document document = Documents.of(row);
-    document.removeField(Documents.SUBJECT);
-    try (Directory index = FSDirectory.open(folder.resolve("text"));
-        IndexWriter writer = new IndexWriter(index, new IndexWriterConfig())) {
-      writer.addDocument(document);
-    }
+    StrayDocument.plant(folder, row);
   }
 
   @Override
