@@ -5,6 +5,7 @@ import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
+import dev.cenotaph.authority.audit.LapseAlarms;
 import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.recovery.BackupRoute;
 import dev.cenotaph.authority.recovery.SurvivorService;
@@ -85,7 +86,11 @@ public final class AuthorityServer implements AutoCloseable {
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
         .description("Entries of the fence log that this node has applied")
         .register(node.meters());
+    Gauge.builder("cenotaph.lapses.recorded", () -> fences.read(View::lapseCount).orElse(0L))
+        .description("Times that rows were found after a store had confirmed an erasure")
+        .register(node.meters());
     replication.start();
+    LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
   }
 
   private List<Peer> peers(NodeConfig config) {

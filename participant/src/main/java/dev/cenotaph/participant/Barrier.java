@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -87,6 +88,7 @@ final class Barrier {
   private final Listener listener;
   private final List<Member> members;
   private @Nullable Incarnation incarnation;
+  private Directives directives = Directives.getDefaultInstance();
   private long sent;
   private long sentAt;
   private long passed;
@@ -149,6 +151,11 @@ final class Barrier {
 
   long passed() {
     return passed;
+  }
+
+  /** The newest that any member has sent. An idle node hears of a change within a heartbeat. */
+  Directives directives() {
+    return directives;
   }
 
   /** Sends the next round as soon as the cap on their rate allows. */
@@ -221,6 +228,7 @@ final class Barrier {
             .setRound(sent)
             .setFrom(from)
             .setPosition(fences.position())
+            .setDirectivesVersion(directives.getVersion())
             .setMaxFences(FEW_FENCES);
     lease.sending(draft);
     BarrierRequest request = draft.build();
@@ -289,6 +297,9 @@ final class Barrier {
     member.contradicts = !absorb(reply);
     if (member.contradicts) {
       return;
+    }
+    if (reply.getDirectives().getVersion() > directives.getVersion()) {
+      directives = reply.getDirectives();
     }
     member.applied = reply.getApplied();
     if (reply.getApplied() <= fences.position()) {

@@ -60,13 +60,22 @@ public final class LiveParticipant implements AutoCloseable {
             new SecureRandom(),
             metrics);
     participant =
-        Participant.start(Identity.of(config), Settings.DEFAULT, env, store.engine, store.verifier);
+        Participant.start(
+            Identity.of(config),
+            Settings.DEFAULT,
+            env,
+            new Participant.Storage(store.engine, store.verifier, store.custody));
     gauge("cenotaph.node.serving", () -> isIn(Condition.SERVING));
     gauge("cenotaph.node.quarantined", () -> isIn(Condition.QUARANTINED));
     gauge("cenotaph.node.diverged", () -> isIn(Condition.DIVERGED));
     gauge("cenotaph.fences.position", () -> participant.status().fencePosition());
     gauge("cenotaph.saga.backlog", () -> participant.status().backlog());
     gauge("cenotaph.saga.exceptions", () -> participant.status().exceptions());
+    gauge(
+        "cenotaph.patrol.covered", () -> participant.watch().map(Watch::patrolCovered).orElse(0.0));
+    gauge(
+        "cenotaph.purge.overdue",
+        () -> participant.watch().filter(Watch::purgeOverdue).isPresent() ? 1 : 0);
     gauge("cenotaph.gate.held.bytes", participant::heldBytes);
     gauge("cenotaph.audit.spool.bytes", participant::spoolBytes);
   }
@@ -89,6 +98,7 @@ public final class LiveParticipant implements AutoCloseable {
   @Override
   public void close() {
     link.close();
+    participant.watch().ifPresent(Watch::stop);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).close();
     }

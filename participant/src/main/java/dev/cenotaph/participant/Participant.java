@@ -3,7 +3,6 @@ package dev.cenotaph.participant;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
@@ -13,7 +12,9 @@ import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,9 @@ public final class Participant {
   public record Status(
       Condition condition, long incarnation, long fencePosition, long backlog, int exceptions) {}
 
+  /** A store's rows. With no custody it is never patrolled, and never shown as purged. */
+  public record Storage(Engine engine, Verifier verifier, @Nullable Custody custody) {}
+
   private final Identity identity;
   private final Settings settings;
   private final Environment env;
@@ -55,7 +59,9 @@ public final class Participant {
   private final DivergenceWatch divergence;
   private final FencedGate gate;
   private final SweepPass.Tools tools;
+  private final @Nullable Custody custody;
   private @Nullable Saga saga;
+  private volatile @Nullable Watch watch;
   private long incarnation;
   private Standing standing = Standing.CURRENT;
   private boolean opened;
@@ -65,13 +71,19 @@ public final class Participant {
   /** Loads the node's fences and spool, which blocks, and starts in the background. */
   public static Participant start(
       Identity identity, Settings settings, Environment env, Engine engine, Verifier verifier) {
-    Participant participant = new Participant(identity, settings, env, engine, verifier);
+    return start(identity, settings, env, new Storage(engine, verifier, null));
+  }
+
+  /** The same, for a store that can be patrolled and purged too. */
+  public static Participant start(
+      Identity identity, Settings settings, Environment env, Storage storage) {
+    Participant participant = new Participant(identity, settings, env, storage);
     participant.loop.execute(participant::begin);
     return participant;
   }
 
-  private Participant(
-      Identity identity, Settings settings, Environment env, Engine engine, Verifier verifier) {
+  private Participant(Identity identity, Settings settings, Environment env, Storage storage) {
+    custody = storage.custody;
     this.identity = identity;
     this.settings = settings;
     this.env = env;
@@ -99,7 +111,7 @@ public final class Participant {
     Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, wiring);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
-    tools = new SweepPass.Tools(engine, engineWorker, verifier, judge, drain, pace);
+    tools = new SweepPass.Tools(storage.engine, engineWorker, storage.verifier, judge, drain, pace);
   }
 
   public Gate gate() {
@@ -138,6 +150,11 @@ public final class Participant {
         .build();
   }
 
+  /** Empty until the node has its incarnation. */
+  Optional<Watch> watch() {
+    return Optional.ofNullable(watch);
+  }
+
   long heldBytes() {
     return gate.heldBytes();
   }
@@ -155,35 +172,39 @@ public final class Participant {
   private void begin() {
     audit.unspool();
     tick();
-    Io.Call<Positions> progress = tools.engine()::progress;
     tools
         .engineWorker()
         .call(
-            progress,
-            own -> incarnate(own, 0),
+            this::startRequest,
+            this::incarnate,
             error -> {
               throw new IllegalStateException("Cannot read the store's progress", error);
             });
   }
 
-  private void incarnate(Positions own, long replaces) {
-    StartRequest request =
-        StartRequest.newBuilder()
-            .setClusterId(identity.clusterId())
-            .setNode(identity.node())
-            .setBootId(bootId)
-            .setReplaces(replaces)
-            .setLeaseMs(lease.lengthMs())
-            .build();
+  /** Says what the node's files have been swept and purged of, so it reads the disk. */
+  private StartRequest startRequest() throws IOException {
+    return StartRequest.newBuilder()
+        .setClusterId(identity.clusterId())
+        .setNode(identity.node())
+        .setBootId(bootId)
+        .setLeaseMs(lease.lengthMs())
+        .setProgress(tools.engine().progress().toMessage())
+        .setPurged((custody == null ? Positions.NONE : custody.purger().purged()).toMessage())
+        .build();
+  }
+
+  private void incarnate(StartRequest request) {
     calls.call(
         member -> env.link().start(member, request),
         reply -> {
           switch (reply.getStanding()) {
-            case CURRENT -> resume(own, reply);
-            case SUPERSEDED -> incarnate(own, reply.getIncarnation());
+            case CURRENT -> resume(Positions.from(request.getProgress()), reply);
+            case SUPERSEDED ->
+                incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build());
             default -> {
               standing = Standing.UNREGISTERED;
-              loop.schedule(WHILE_UNREGISTERED, () -> incarnate(own, replaces));
+              loop.schedule(WHILE_UNREGISTERED, () -> incarnate(request));
             }
           }
         });
@@ -193,9 +214,14 @@ public final class Participant {
     standing = Standing.CURRENT;
     incarnation = record.getIncarnation();
     Incarnation self = self(record);
-    Receipts receipts = new Receipts(loop, env.link(), calls, self, this::stand);
+    Receipts receipts =
+        new Receipts(
+            loop, env.link(), calls, self, Positions.from(record.getConfirmed()), this::stand);
     saga = new Saga(identity, fences, tools, receipts, env.loops(), this::advance);
     saga.resume(own, record);
+    Lapses lapses = new Lapses(receipts, saga, env.metrics());
+    Post post = new Post(identity, fences, tools, receipts, lapses, env.loops(), env.metrics());
+    watch = new Watch(post, custody, record.getCustody());
     divergence.judge(fences.position(), record.getHead());
     lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     barrier.begin(self);
@@ -219,6 +245,7 @@ public final class Participant {
           if (standing == Standing.CURRENT) {
             incarnation = record.getIncarnation();
             requireNonNull(saga).rejoin(record, self(record));
+            requireNonNull(watch).rejoin(record.getCustody());
             divergence.judge(fences.position(), record.getHead());
             barrier.rejoin(self(record));
           }
@@ -248,6 +275,9 @@ public final class Participant {
     divergence.tick();
     advance();
     gate.expireOverdue();
+    if (condition == Condition.SERVING) {
+      requireNonNull(watch).tick(barrier.directives());
+    }
     publish();
   }
 

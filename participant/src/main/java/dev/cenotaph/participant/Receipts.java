@@ -2,12 +2,18 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -26,6 +32,12 @@ final class Receipts {
   private final Consumer<Standing> answered;
   private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
   private Incarnation from;
+
+  /** Each source waits for its last observation to be committed, which bounds these two. */
+  private final List<Observation> observations = new ArrayList<>();
+
+  private final Queue<Runnable> observers = new ArrayDeque<>();
+  private Positions confirmed;
   private Positions verified = Positions.NONE;
   private long verifiedAtMs;
   private long sequence;
@@ -36,11 +48,13 @@ final class Receipts {
       AuthorityLink link,
       AuthorityCalls calls,
       Incarnation from,
+      Positions confirmed,
       Consumer<Standing> answered) {
     this.loop = loop;
     this.link = link;
     this.calls = calls;
     this.from = from;
+    this.confirmed = confirmed;
     this.answered = answered;
   }
 
@@ -60,7 +74,7 @@ final class Receipts {
     SweepReport.Builder report = report(position);
     report
         .setFailedAttempts(report.getFailedAttempts() + 1)
-        .setLastError(error.substring(0, Math.min(error.length(), ERROR_CHARS)))
+        .setLastError(shortened(error))
         .setRetryAtMs(retryAtMs);
   }
 
@@ -70,8 +84,29 @@ final class Receipts {
     verifiedAtMs = loop.epochMillis();
   }
 
+  static String shortened(String error) {
+    return error.substring(0, Math.min(error.length(), ERROR_CHARS));
+  }
+
+  /** What the authority has committed as confirmed by this node. */
+  Positions confirmed() {
+    return confirmed;
+  }
+
+  /** Makes sure that no confirmation made before a find reaches the authority after it. */
+  void withdraw(Positions positions) {
+    verified = verified.minus(positions);
+  }
+
+  /** Sends an observation in order with the receipts, and runs {@code then} at its commit. */
+  void observe(Observation.Builder observation, Runnable then) {
+    observations.add(observation.setAtMs(loop.epochMillis()).build());
+    observers.add(then);
+    flush();
+  }
+
   void flush() {
-    if (inFlight || (verified.isEmpty() && reports.isEmpty())) {
+    if (inFlight || (verified.isEmpty() && reports.isEmpty() && observations.isEmpty())) {
       return;
     }
     Receipt.Builder next =
@@ -80,17 +115,20 @@ final class Receipts {
       next.addReports(reports.pollFirstEntry().getValue());
     }
     // A position is confirmed no earlier than its count of rows is reported.
-    Positions confirmed =
+    Positions confirming =
         reports.isEmpty()
             ? verified
             : verified.intersect(Positions.range(1, reports.firstKey() - 1));
-    verified = verified.minus(confirmed);
-    Receipt receipt = next.setVerified(confirmed.toMessage()).build();
+    verified = verified.minus(confirming);
+    Receipt receipt =
+        next.setVerified(confirming.toMessage()).addAllObservations(observations).build();
+    observations.clear();
     inFlight = true;
     send(receipt);
   }
 
-  void speakAs(Incarnation rejoined) {
+  void speakAs(Incarnation rejoined, Positions stillConfirmed) {
+    confirmed = stillConfirmed;
     from = rejoined;
   }
 
@@ -105,9 +143,23 @@ final class Receipts {
           }
           // After any other answer this incarnation is finished, and sends no more.
           inFlight = reply.getStanding() != Standing.CURRENT;
+          if (!inFlight) {
+            confirmed = confirmed.plus(Positions.from(receipt.getVerified())).minus(found(receipt));
+            for (int i = 0; i < receipt.getObservationsCount(); i++) {
+              observers.remove().run();
+            }
+          }
           answered.accept(reply.getStanding());
           flush();
         });
+  }
+
+  private static Positions found(Receipt receipt) {
+    return Positions.of(
+        receipt.getObservationsList().stream()
+            .flatMap(observation -> observation.getFound().getFindsList().stream())
+            .mapToLong(Find::getPosition)
+            .toArray());
   }
 
   private SweepReport.Builder report(long position) {

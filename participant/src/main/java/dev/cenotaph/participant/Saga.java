@@ -3,8 +3,6 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
@@ -112,12 +110,25 @@ final class Saga {
     Positions confirmed = Positions.from(record.getConfirmed());
     taken = taken.minus(progress.minus(confirmed));
     quarantine = quarantine.plus(owed(record).minus(progress));
-    receipts.speakAs(self);
+    receipts.speakAs(self, confirmed);
   }
 
   /** What the node's data must have been swept of before it serves. */
   private static Positions owed(StartReply record) {
     return Positions.from(record.getConfirmed()).plus(Positions.range(1, record.getRegisteredAt()));
+  }
+
+  /**
+   * Leaves lapsed erasures to the patrol until {@link #redo}. It runs only once the node serves.
+   */
+  void hold(Positions positions) {
+    taken = taken.plus(positions);
+    quarantine = quarantine.minus(positions);
+  }
+
+  /** Sweeps, verifies and confirms again erasures whose confirmation was withdrawn. */
+  void redo(Positions positions) {
+    taken = taken.minus(positions);
   }
 
   boolean quarantined() {
@@ -172,7 +183,7 @@ final class Saga {
     lane.worker.call(
         () -> ownErasures(positions),
         sweeps -> {
-          Positions nothingToDo = positions.minus(positionsOf(sweeps));
+          Positions nothingToDo = positions.minus(Sweep.positionsOf(sweeps));
           progress = progress.plus(nothingToDo);
           unsaved = unsaved.plus(nothingToDo);
           quarantine = quarantine.minus(nothingToDo);
@@ -186,19 +197,7 @@ final class Saga {
   /** The copy is synced first, so that a tombstone that was acted on outlasts the authority. */
   private List<Sweep> ownErasures(Positions positions) {
     fences.sync();
-    List<Sweep> sweeps = new ArrayList<>();
-    positions.forEachRange(
-        (first, last) -> {
-          long position = first;
-          for (Fence fence : fences.read(first, last)) {
-            if (Generations.isTombstone(fence.getGeneration())
-                && identity.owns(fence.getSubject())) {
-              sweeps.add(new Sweep(position, fence.getSubject()));
-            }
-            position++;
-          }
-        });
-    return sweeps;
+    return Sweep.owedBy(identity, fences, positions);
   }
 
   private void run(Lane lane, List<Sweep> sweeps) {
@@ -227,7 +226,7 @@ final class Saga {
   }
 
   private void save(List<Sweep> verified, Runnable then) {
-    Positions swept = positionsOf(verified);
+    Positions swept = Sweep.positionsOf(verified);
     Positions riders = unsaved;
     unsaved = Positions.NONE;
     savedAt = loop.nanos();
@@ -275,9 +274,5 @@ final class Saga {
     if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
       receipts.flush();
     }
-  }
-
-  private static Positions positionsOf(List<Sweep> sweeps) {
-    return Positions.of(sweeps.stream().mapToLong(sweep -> sweep.position).toArray());
   }
 }

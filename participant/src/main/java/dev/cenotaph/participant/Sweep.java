@@ -1,5 +1,11 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One erasure that this node has begun and not yet confirmed. Gate loop only. */
@@ -21,6 +27,27 @@ final class Sweep {
   Sweep(long position, String subject) {
     this.position = position;
     this.subject = subject;
+  }
+
+  /** The erasures among some positions whose subjects a node owns. It reads the disk. */
+  static List<Sweep> owedBy(Identity identity, FenceLog fences, Positions positions) {
+    List<Sweep> sweeps = new ArrayList<>();
+    positions.forEachRange(
+        (first, last) -> {
+          long position = first;
+          for (Fence fence : fences.read(first, last)) {
+            if (Generations.isTombstone(fence.getGeneration())
+                && identity.owns(fence.getSubject())) {
+              sweeps.add(new Sweep(position, fence.getSubject()));
+            }
+            position++;
+          }
+        });
+    return sweeps;
+  }
+
+  static Positions positionsOf(List<Sweep> sweeps) {
+    return Positions.of(sweeps.stream().mapToLong(sweep -> sweep.position).toArray());
   }
 
   boolean verifiable() {

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups' retention and scrubbing. */
 class BackupsTest {
-  private static final Schedule ONE_SECOND = new Schedule(null, 1);
+  private static final Schedule ONE_SECOND = new Schedule(null, 1, null, null);
 
   @TempDir Path dir;
 

@@ -34,6 +34,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     RegisteredStores stores = new RegisteredStores(authority, client);
     new ErasureRoutes(authority).addTo(routes);
     new SubjectRoutes(authority, stores).addTo(routes);
+    new CustodyRoutes(authority.custodian(), audit).addTo(routes);
     routes.get("/v1/stores", stores::list, Calls.READERS);
     routes.get(
         "/v1/subjects/{subject}/export", new Export(authority, stores, audit), Role.OPERATOR);

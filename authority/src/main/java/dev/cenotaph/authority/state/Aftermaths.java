@@ -14,20 +14,22 @@ import dev.cenotaph.protocol.v1.RestoreRecord;
 final class Aftermaths {
   private Aftermaths() {}
 
-  static Aftermath of(Member member, NodeState node, Records records, long position) {
+  static Aftermath of(Holders holders) {
+    Member member = holders.owner();
+    long position = holders.position();
+    Records records = holders.records();
+    NodeState node = holders.nodes().get(member.number());
     CustodyRecords custody = records.custody();
     NodeCustody kept = node.kept().record();
     Aftermath.Builder out =
         Aftermath.newBuilder()
             .setStore(member.store().getStore())
             .setNode(member.name())
-            .addAllLapses(custody.lapses(member.number(), position));
+            .addAllLapses(holders.lapses())
+            .setPurgedAtMs(holders.purgedAtMs());
     if (node.progress().contains(position)) {
       Verification first = records.verification(member.number(), position);
       out.setFirstVerifiedAtMs(first.getAtMs()).setFirstVerifiedIncarnation(first.getIncarnation());
-    }
-    if (node.kept().purged().contains(position)) {
-      out.setPurgedAtMs(custody.purgedAtMs(member.number(), position));
     }
     Recheck recheck = custody.recheck(member.number(), position);
     if (recheck.hasResult()) {
@@ -38,7 +40,7 @@ final class Aftermaths {
         out.addRestores(restore.toBuilder().clearRewound());
       }
     }
-    if (Positions.from(kept.getLastPass().getClean()).contains(position)) {
+    if (holders.confirmed() && Positions.from(kept.getLastPass().getClean()).contains(position)) {
       out.setCleanPatrol(kept.getLastPass().toBuilder().clearClean());
     }
     kept.getBackups().getBackupsList().forEach(backup -> addBackup(out, backup, position));

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Verification;
@@ -50,20 +51,14 @@ record Completion(Registry registry, List<NodeState> nodes, Records records) {
 
   StoreProgress progress(Duty duty) {
     SweepReport report = records.report(duty.node, duty.position);
-    Kept kept = nodes.get(duty.node).kept();
-    List<Lapse> lapses =
-        kept.everLapsed().contains(duty.position)
-            ? records.custody().lapses(duty.node, duty.position)
-            : List.of();
+    Holders holders = new Holders(new Member(duty.node, duty.store), duty.position, nodes, records);
+    List<Lapse> lapses = holders.lapses();
     return StoreProgress.newBuilder()
         .setRowsRemoved(report.getRowsRemoved())
         .setAttempts(report.getFailedAttempts() + (duty.confirmed ? 1 : 0))
         .setLastError(report.getLastError())
         .setVerifiedAtMs(duty.confirmed ? verifiedAtMs(duty, lapses) : 0)
-        .setPurgedAtMs(
-            kept.purged().contains(duty.position)
-                ? records.custody().purgedAtMs(duty.node, duty.position)
-                : 0)
+        .setPurgedAtMs(holders.purgedAtMs())
         .setLapses(lapses.size())
         .setRetryAtMs(duty.pending() ? report.getRetryAtMs() : 0)
         .setRetired(duty.store.hasRetired())
@@ -71,11 +66,9 @@ record Completion(Registry registry, List<NodeState> nodes, Records records) {
   }
 
   private Duty duty(Registration store, long position, String subject) {
-    int number = Registry.owner(store, subject).number();
-    NodeState node = nodes.get(number);
-    boolean confirmed =
-        node.progress().contains(position) && !node.kept().lapsed().contains(position);
-    return new Duty(store, number, position, confirmed);
+    Member owner = Registry.owner(store, subject);
+    return new Duty(
+        store, owner.number(), position, new Holders(owner, position, nodes, records).confirmed());
   }
 
   private long verifiedAtMs(Duty duty, List<Lapse> lapses) {
@@ -83,7 +76,7 @@ record Completion(Registry registry, List<NodeState> nodes, Records records) {
     return lapses.stream()
         .map(Lapse::getVerifiedAgainAtMs)
         .filter(atMs -> atMs != 0)
-        .reduce((earlier, later) -> later)
+        .max(Long::compare)
         .orElseGet(() -> verification(duty).getAtMs());
   }
 

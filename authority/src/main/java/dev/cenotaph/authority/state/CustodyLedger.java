@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.PatrolPass;
 import dev.cenotaph.protocol.v1.PositionSet;
 import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.List;
 
 /**
  * Applies what follows a confirmation: finds, purges, patrols, rechecks and restores. Each method
@@ -78,7 +79,7 @@ final class CustodyLedger {
   NodeState observed(Member member, NodeState node, Observation seen) {
     NodeCustody.Builder next = node.kept().record().toBuilder();
     switch (seen.getKindCase()) {
-      case FIND -> found(member, node, seen, next);
+      case FOUND -> found(member, node, seen, next);
       case RECHECKED -> rechecked(member, node, seen);
       case PURGED -> purged(member, node, seen, next);
       case PATROLLING -> next.setPass(seen.getPatrolling());
@@ -103,35 +104,39 @@ final class CustodyLedger {
   }
 
   private void found(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {
-    Find find = seen.getFind();
-    long position = find.getPosition();
     Kept kept = node.kept();
-    if (kept.lapsed().contains(position)) {
-      Lapse open = records.lastLapse(member.number(), position);
-      records.updateLapse(open.toBuilder().setRows(open.getRows() + find.getRows()).build());
-    } else if (node.progress().contains(position)) {
-      records.addLapse(
-          member.number(),
-          Lapse.newBuilder()
-              .setNumber(++lapses)
-              .setErasureId(position)
-              .setStore(member.store().getStore())
-              .setNode(member.name())
-              .setIncarnation(node.incarnation())
-              .setFinder(find.getFinder())
-              .setFoundAtMs(seen.getAtMs())
-              .setRows(find.getRows())
-              .build());
-      Positions one = Positions.of(position);
-      next.setLapsed(kept.lapsed().plus(one).toMessage())
-          .setEverLapsed(kept.everLapsed().plus(one).toMessage())
-          .setPurged(kept.purged().minus(one).toMessage());
-      if (next.hasPass()) {
-        soil(next.getPassBuilder(), one);
+    List<Find> finds =
+        seen.getFound().getFindsList().stream()
+            .filter(find -> node.progress().contains(find.getPosition()))
+            .toList();
+    for (Find find : finds) {
+      if (kept.lapsed().contains(find.getPosition())) {
+        Lapse open = records.lastLapse(member.number(), find.getPosition());
+        records.updateLapse(open.toBuilder().setRows(open.getRows() + find.getRows()).build());
+      } else {
+        records.addLapse(
+            member.number(),
+            Lapse.newBuilder()
+                .setNumber(++lapses)
+                .setErasureId(find.getPosition())
+                .setStore(member.store().getStore())
+                .setNode(member.name())
+                .setIncarnation(node.incarnation())
+                .setFinder(find.getFinder())
+                .setFoundAtMs(seen.getAtMs())
+                .setRows(find.getRows())
+                .build());
       }
-      if (next.hasLastPass()) {
-        soil(next.getLastPassBuilder(), one);
-      }
+    }
+    Positions found = Positions.of(finds.stream().mapToLong(Find::getPosition).toArray());
+    next.setLapsed(kept.lapsed().plus(found).toMessage())
+        .setEverLapsed(kept.everLapsed().plus(found).toMessage())
+        .setPurged(kept.purged().minus(found).toMessage());
+    if (next.hasPass()) {
+      soil(next.getPassBuilder(), found);
+    }
+    if (next.hasLastPass()) {
+      soil(next.getLastPassBuilder(), found);
     }
   }
 

@@ -166,7 +166,7 @@ public final class View {
       Member owner = Registry.owner(store, subject);
       NodeState node = completion.nodes().get(owner.number());
       if (!store.hasRetired() || node.progress().contains(id)) {
-        stores.add(Aftermaths.of(owner, node, completion.records(), id));
+        stores.add(Aftermaths.of(new Holders(owner, id, completion.nodes(), completion.records())));
       }
     }
     return stores;

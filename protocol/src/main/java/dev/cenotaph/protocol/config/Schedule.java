@@ -5,16 +5,31 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** How long a store may keep the bytes of erased rows. A null field has its default. */
-public record Schedule(@Nullable Integer purgeDeadlineS, @Nullable Integer backupRetentionS) {
-  public static final Schedule DEFAULT = new Schedule(null, null);
+/**
+ * How long a store may keep the bytes of erased rows, and how it is patrolled. A null field has its
+ * default.
+ */
+public record Schedule(
+    @Nullable Integer purgeDeadlineS,
+    @Nullable Integer backupRetentionS,
+    @Nullable Integer patrolEveryS,
+    @Nullable Integer patrolPercent) {
+  public static final Schedule DEFAULT = new Schedule(null, null, null, null);
 
   public Schedule {
     checkPositive(purgeDeadlineS, "purge_deadline_s");
     checkPositive(backupRetentionS, "backup_retention_s");
+    checkPositive(patrolEveryS, "patrol_every_s");
+    checkPositive(patrolPercent, "patrol_percent");
+    checkArgument(
+        patrolPercent == null || patrolPercent <= 100,
+        "patrol_percent is at most 100, not %s",
+        patrolPercent);
   }
 
-  /** From an erasure until its bytes have left the store's data and log. */
+  /**
+   * From a node's confirmation of an erasure until its bytes have left the store's data and log.
+   */
   public Duration purgeDeadline() {
     return orElse(purgeDeadlineS, Duration.ofHours(1));
   }
@@ -22,6 +37,16 @@ public record Schedule(@Nullable Integer purgeDeadlineS, @Nullable Integer backu
   /** From the taking of a backup until it is deleted. */
   public Duration backupRetention() {
     return orElse(backupRetentionS, Duration.ofDays(7));
+  }
+
+  /** The least time from the start of one pass of the patrol to the start of the next. */
+  public Duration patrolEvery() {
+    return orElse(patrolEveryS, Duration.ofMinutes(10));
+  }
+
+  /** The percentage of one thread's time that the patrol takes during a pass. */
+  public int patrolShare() {
+    return patrolPercent == null ? 1 : patrolPercent;
   }
 
   private static Duration orElse(@Nullable Integer seconds, Duration usual) {

@@ -29,13 +29,17 @@ public record StoreSpec(
 
   public StoreSpec {
     checkArgument(
-        name != null && name.matches("[a-z][a-z0-9-]{0,47}") && !name.equals("authority"),
+        name != null && isName(name),
         "a store's name is up to 48 lower-case letters, digits and hyphens, and not"
             + " \"authority\": %s",
         name);
     checkArgument(kind != null, "store %s needs a kind", name);
     checkArgument(shards >= 1, "store %s needs at least one shard", name);
     schedule = Objects.requireNonNullElse(schedule, Schedule.DEFAULT);
+  }
+
+  public static boolean isName(String text) {
+    return text.matches("[a-z][a-z0-9-]{0,47}") && !text.equals("authority");
   }
 
   public StoreSpec with(@Nullable Lease chosen) {

@@ -1,0 +1,101 @@
+package dev.cenotaph.authority.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.service.Custodian;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Aftermath;
+import dev.cenotaph.protocol.v1.RecheckResult;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the stores to purge now, or to verify a subject's erasure again. */
+final class CustodyRoutes {
+  private static final String DEFAULT_WAIT_S = "10";
+  private static final int LONGEST_WAIT_S = 60;
+
+  private final Custodian custodian;
+  private final AuditLog audit;
+
+  record PurgeRequest(@Nullable String store) {}
+
+  /** {@code through} is the last erasure id that the purge covers. */
+  record PurgeAsked(String through) {}
+
+  record RecheckView(String subject, String erasureId, boolean clean, Map<String, Result> stores) {}
+
+  /** A store's count, or why there is none. */
+  record Result(
+      @Nullable Long rows,
+      @Nullable String checkedAt,
+      @Nullable String node,
+      @Nullable String error) {
+    static final Result LATE = new Result(null, null, null, "No answer in time");
+
+    static Result of(Aftermath store) {
+      RecheckResult result = store.getRecheck().getResult();
+      boolean failed = !result.getError().isEmpty();
+      return new Result(
+          failed ? null : result.getRows(),
+          Calls.time(store.getRecheck().getAtMs()),
+          store.getNode(),
+          failed ? result.getError() : null);
+    }
+  }
+
+  CustodyRoutes(Custodian custodian, AuditLog audit) {
+    this.custodian = custodian;
+    this.audit = audit;
+  }
+
+  void addTo(Routes routes) {
+    routes.post("/v1/purge", this::purge, Role.OPERATOR);
+    routes.post("/v1/subjects/{subject}/recheck", this::recheck, Role.OPERATOR);
+  }
+
+  private void purge(Context context) throws IOException {
+    Calls.allowParameters(context);
+    byte[] body = Bodies.bytes(context, Bodies.JSON_BYTES);
+    String named = body.length == 0 ? null : Json.parse(body, PurgeRequest.class).store();
+    checkArgument(named == null || StoreSpec.isName(named), "\"store\" must be a store's name");
+    String store = Objects.requireNonNullElse(named, "");
+    String by = Routes.caller(context).name();
+    Calls.await(audit.record(Action.of("purge_requested", by).store(store)));
+    long through = Calls.await(custodian.purge(store, by));
+    Bodies.write(context.status(202), new PurgeAsked(Long.toString(through)));
+  }
+
+  private void recheck(Context context) {
+    Calls.allowParameters(context, "wait_s");
+    Integer waitS =
+        Ints.tryParse(Objects.requireNonNullElse(context.queryParam("wait_s"), DEFAULT_WAIT_S));
+    checkArgument(
+        waitS != null && waitS >= 0 && waitS <= LONGEST_WAIT_S,
+        "wait_s must be a number from 0 to %s",
+        LONGEST_WAIT_S);
+    String subject = Calls.subject(context);
+    String by = Routes.caller(context).name();
+    Calls.await(audit.record(Action.of("recheck_requested", by).subject(subject)));
+    Custodian.Rechecked answers =
+        Calls.await(custodian.recheck(subject, Duration.ofSeconds(waitS), by));
+    Map<String, Result> stores = new TreeMap<>();
+    answers
+        .stores()
+        .forEach((name, answer) -> stores.put(name, answer.map(Result::of).orElse(Result.LATE)));
+    boolean clean = stores.values().stream().allMatch(store -> Objects.equals(store.rows, 0L));
+    Bodies.write(
+        context, new RecheckView(subject, Long.toString(answers.erasureId()), clean, stores));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.protocol.v1.Lapse;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes of one store that answer for an erasure: the shard that owns the subject, and any other
+ * on which a row of it has been found.
+ */
+record Holders(Member owner, long position, List<NodeState> nodes, Records records) {
+  boolean confirmed() {
+    if (!nodes.get(owner.number()).progress().contains(position)) {
+      return false;
+    }
+    int first = owner.store().getFirstNode();
+    for (int node = first; node < first + owner.store().getShards(); node++) {
+      if (nodes.get(node).kept().lapsed().contains(position)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Oldest first. */
+  List<Lapse> lapses() {
+    return finders()
+        .boxed()
+        .flatMap(node -> records.custody().lapses(node, position).stream())
+        .sorted(Comparator.comparingLong(Lapse::getNumber))
+        .toList();
+  }
+
+  /** 0 until all of them have purged it. */
+  long purgedAtMs() {
+    long latest = 0;
+    for (int node : IntStream.concat(IntStream.of(owner.number()), finders()).toArray()) {
+      if (!nodes.get(node).kept().purged().contains(position)) {
+        return 0;
+      }
+      latest = Math.max(latest, records.custody().purgedAtMs(node, position));
+    }
+    return latest;
+  }
+
+  private IntStream finders() {
+    int first = owner.store().getFirstNode();
+    return IntStream.range(first, first + owner.store().getShards())
+        .filter(node -> nodes.get(node).kept().everLapsed().contains(position));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.cenotaph.participant;
+
+import com.google.common.primitives.Longs;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.PurgeRun;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the node purges. A purge may rewrite the whole store, so it runs only if the node
+ * has confirmed an erasure of its own since the last, and as late as the deadline safely allows,
+ * unless an operator asks for it now. Gate loop only.
+ */
+final class Purging {
+  private static final Logger LOG = LoggerFactory.getLogger(Purging.class);
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
+  private static final int SEARCH_BATCH = 4096;
+
+  private final Post post;
+  private final Loop loop;
+  private final Purger purger;
+  private final Worker worker;
+  private final Lapses.Witness finds;
+  private final Timer runs;
+  private final Counter failures;
+  private final long deadlineNanos;
+
+  /** Confirmed positions that ask for no purge: the purged, reopenings, and other shards'. */
+  private Positions settled;
+
+  /** Those that are known to ask for one. The search stops at the first. */
+  private volatile Positions owed = Positions.NONE;
+
+  /** Nothing confirmed before this is unpurged, so the deadline runs from here. */
+  private volatile long cleanAt;
+
+  /** How long before the deadline a purge starts. */
+  private volatile long leadNanos;
+
+  private boolean busy;
+  private volatile boolean stopped;
+  private volatile @Nullable DutyCycle running;
+
+  Purging(Post post, Purger purger, NodeCustody record) {
+    this.post = post;
+    this.purger = purger;
+    loop = post.loop();
+    worker = post.newWorker("purge");
+    finds = post.lapses().witness();
+    runs = post.metrics().timer("cenotaph.purge.runs");
+    failures = post.metrics().counter("cenotaph.purge.failures");
+    Duration deadline = post.identity().store().schedule().purgeDeadline();
+    deadlineNanos = deadline.toNanos();
+    leadNanos = deadlineNanos / 2;
+    settled = Positions.from(record.getPurged());
+    // A restart must not put the deadline off.
+    long ageMs =
+        record.getUnpurgedSinceMs() == 0 ? 0 : loop.epochMillis() - record.getUnpurgedSinceMs();
+    cleanAt =
+        loop.nanos()
+            - Duration.ofMillis(Longs.constrainToRange(ageMs, 0, deadline.toMillis())).toNanos();
+  }
+
+  void rejoin(NodeCustody record) {
+    settled = settled.intersect(Positions.from(record.getPurged()));
+  }
+
+  /** Whether the deadline has passed for some erasure. Any thread may call. */
+  boolean overdue() {
+    return !owed.isEmpty() && leftNanos() < 0;
+  }
+
+  /** Ends a purge at its next rest. Any thread may call. */
+  void stop() {
+    stopped = true;
+    DutyCycle cycle = running;
+    if (cycle != null) {
+      cycle.cancel();
+    }
+  }
+
+  /** Only while the node serves. */
+  void tick(long purgeThrough) {
+    if (busy) {
+      return;
+    }
+    settled = settled.minus(finds.seen());
+    finds.reset();
+    Positions standing = post.lapses().standing();
+    owed = owed.intersect(standing);
+    Positions asked = Positions.range(1, purgeThrough);
+    if (!owed.intersect(asked).isEmpty() || (!owed.isEmpty() && leftNanos() <= leadNanos)) {
+      purge(standing);
+      return;
+    }
+    Positions unknown = (owed.isEmpty() ? standing : standing.intersect(asked)).minus(settled);
+    if (!unknown.isEmpty()) {
+      search(unknown.lowest(SEARCH_BATCH));
+    } else if (owed.isEmpty()) {
+      cleanAt = loop.nanos();
+    }
+  }
+
+  private long leftNanos() {
+    return cleanAt + deadlineNanos - loop.nanos();
+  }
+
+  /** A find is purged wherever it was made, even on a shard that does not own the subject. */
+  private void search(Positions positions) {
+    busy = true;
+    worker.call(
+        () -> Sweep.positionsOf(Sweep.owedBy(post.identity(), post.fences(), positions)),
+        own -> {
+          busy = false;
+          owed = owed.plus(own).plus(positions.intersect(post.lapses().ever()));
+          settled = settled.plus(positions.minus(owed));
+        },
+        this::failed);
+  }
+
+  private void purge(Positions swept) {
+    busy = true;
+    long beganAt = loop.nanos();
+    PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
+    DutyCycle cycle = new DutyCycle(() -> leftNanos() > leadNanos / 2 ? DutyCycle.GENTLE : 1);
+    running = cycle;
+    if (stopped) {
+      cycle.cancel();
+    }
+    worker.run(
+        () -> {
+          post.fences().sync();
+          purger.purge(swept, Tombstones.of(post.fences()), cycle);
+        },
+        () -> {
+          long tookNanos = loop.nanos() - beganAt;
+          runs.record(Duration.ofNanos(tookNanos));
+          leadNanos = Longs.constrainToRange(3 * tookNanos, deadlineNanos / 4, deadlineNanos);
+          // A row that was found meanwhile may have been removed after the rewrite had passed it.
+          Positions purged = swept.minus(finds.seen());
+          settled = settled.plus(purged);
+          owed = Positions.NONE;
+          cleanAt = beganAt;
+          run.setPositions(purged.toMessage());
+          post.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
+        },
+        this::failed);
+  }
+
+  private void failed(Exception error) {
+    if (!(error instanceof CancellationException)) {
+      failures.increment();
+      LOG.warn("The purge failed, and will try again: {}", error.toString());
+    }
+    loop.schedule(AFTER_FAILURE, () -> busy = false);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.cenotaph.participant;
+
+import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.RecheckOrder;
+import dev.cenotaph.protocol.v1.RecheckResult;
+import java.io.IOException;
+import java.util.List;
+
+/** Has the verifier count an erasure's rows again when an operator asks. Gate loop only. */
+final class Rechecks {
+  /** {@code steady} is false if the subject was reopened meanwhile, and new rows may be counted. */
+  private record Count(long rows, boolean steady) {}
+
+  private final Post post;
+  private final Worker worker;
+  private final Lapses.Witness finds;
+
+  /** Orders are listed, and answered, in rising order. */
+  private long answered;
+
+  private boolean busy;
+
+  Rechecks(Post post, Worker worker) {
+    this.post = post;
+    this.worker = worker;
+    finds = post.lapses().witness();
+  }
+
+  /** Only while the node serves. */
+  void tick(List<RecheckOrder> orders) {
+    if (!busy) {
+      orders.stream()
+          .filter(order -> order.getShard() == post.identity().shard())
+          .filter(order -> order.getNumber() > answered)
+          .findFirst()
+          .filter(order -> order.getPosition() <= post.fences().position())
+          .ifPresent(this::begin);
+    }
+  }
+
+  private void begin(RecheckOrder order) {
+    busy = true;
+    finds.reset();
+    long position = order.getPosition();
+    boolean confirmed = post.lapses().standing().contains(position);
+    RecheckResult.Builder result =
+        RecheckResult.newBuilder().setNumber(order.getNumber()).setPosition(position);
+    worker.call(
+        () -> count(position),
+        count -> {
+          if (!count.steady || finds.seen().contains(position)) {
+            busy = false;
+            return;
+          }
+          if (confirmed && count.rows > 0) {
+            post.lapses()
+                .found(ImmutableSortedMap.of(position, count.rows), Find.Finder.RECHECK, () -> {});
+          }
+          answer(result.setRows(count.rows));
+        },
+        error -> answer(result.setError(Receipts.shortened("The check failed: " + error))));
+  }
+
+  private Count count(long position) throws IOException {
+    FenceLog fences = post.fences();
+    Fence tombstone = fences.get(position);
+    String subject = tombstone.getSubject();
+    long generation = fences.generation(subject);
+    // A later erasure's rows are not this one's.
+    long through =
+        generation == tombstone.getGeneration()
+            ? Generations.deadThrough(generation)
+            : tombstone.getGeneration();
+    long rows = post.tools().verifier().count(List.of(new Target(subject, through)))[0];
+    return new Count(rows, fences.generation(subject) == generation);
+  }
+
+  private void answer(RecheckResult.Builder result) {
+    answered = result.getNumber();
+    post.receipts().observe(Observation.newBuilder().setRechecked(result), () -> busy = false);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node does for an erasure after confirming it: patrol, recheck, purge, and naming its
+ * backups. A store that brings no {@link Custody} only answers rechecks. Gate loop only.
+ */
+final class Watch {
+  private record Duties(Patrol patrol, Purging purging, BackupReports backups) {}
+
+  private final Post post;
+  private final Rechecks rechecks;
+  private final @Nullable Duties duties;
+  private boolean restoring;
+
+  Watch(Post post, @Nullable Custody custody, NodeCustody record) {
+    this.post = post;
+    post.lapses().adopt(record);
+    Worker errands = post.newWorker("watch");
+    rechecks = new Rechecks(post, errands);
+    duties =
+        custody == null
+            ? null
+            : new Duties(
+                new Patrol(post, custody.scan(), record),
+                new Purging(post, custody.purger(), record),
+                new BackupReports(post, errands, custody.backups(), record.getBackups()));
+    restoring = record.hasRestoring();
+  }
+
+  /** Does again what a recovered authority has forgotten. */
+  void rejoin(NodeCustody record) {
+    post.lapses().adopt(record);
+    restoring = record.hasRestoring();
+    if (duties != null) {
+      duties.purging.rejoin(record);
+      duties.backups.rejoin(record.getBackups());
+    }
+  }
+
+  /** Only while the node serves: before that, rows of confirmed erasures are to be expected. */
+  void tick(Directives directives) {
+    if (restoring) {
+      restoring = false;
+      post.receipts().observe(Observation.newBuilder().setQuarantinePassed(true), () -> {});
+    }
+    rechecks.tick(directives.getRechecksList());
+    if (duties == null) {
+      post.lapses().release(post.lapses().committed());
+    } else {
+      duties.patrol.tick();
+      duties.purging.tick(directives.getPurgeThrough());
+      duties.backups.tick();
+    }
+  }
+
+  /** Any thread may call this and the next two. */
+  double patrolCovered() {
+    return duties == null ? 0 : duties.patrol.covered();
+  }
+
+  boolean purgeOverdue() {
+    return duties != null && duties.purging.overdue();
+  }
+
+  void stop() {
+    if (duties != null) {
+      duties.purging.stop();
+    }
+  }
+}
