@@ -4,6 +4,7 @@ import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.simulation.authority.Authorities;
@@ -62,7 +63,9 @@ public final class Cluster {
   }
 
   StoreSpec spec(String name, int shards, String primary) {
-    return new StoreSpec(name, StoreKind.KEY_VALUE, shards, primary, leases.get());
+    Schedule schedule =
+        new Schedule(world.random().nextInt(1, 6), null, world.random().nextInt(1, 4), null);
+    return new StoreSpec(name, StoreKind.KEY_VALUE, shards, primary, leases.get(), schedule);
   }
 
   Lease drawLease() {

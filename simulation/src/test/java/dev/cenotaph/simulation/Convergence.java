@@ -2,9 +2,12 @@ package dev.cenotaph.simulation;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.audit.AuditEvent;
+import dev.cenotaph.authority.service.Custodian.Rechecked;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.simulation.checks.History;
 import dev.cenotaph.simulation.checks.History.Tombstone;
 import dev.cenotaph.simulation.clients.Operator;
@@ -48,6 +51,7 @@ final class Convergence {
   void await() {
     eventually(Promise.CONVERGES, () -> unless(operator.idle(), "The registry has not changed"));
     eventually(Promise.CONVERGES, this::unreadFences);
+    eventually(Promise.PLANTED_ROW_IS_SWEPT, run.watch()::survivor);
     eventually(Promise.CONVERGES, () -> waitingErasure(Set.of()));
     for (StoreHost node : run.cluster().stores()) {
       if (!history.retiring(node.store())) {
@@ -59,6 +63,8 @@ final class Convergence {
       run.rows().checkLog(node);
     }
     eventually(Promise.REFUSAL_IS_AUDITED, this::unlistedRefusal);
+    eventually(Promise.CONVERGES, this::unreadLapses);
+    eventually(Promise.CONVERGES, this::unfinishedWatch);
   }
 
   /** Runs the cluster until nothing is {@code amiss}. */
@@ -121,6 +127,43 @@ final class Convergence {
     world.require(
         acts.isEmpty() || known.isEmpty(), Promise.TOMBSTONE_IS_NEVER_FORGOTTEN, "Lost %s", known);
     return unless(acts.isPresent(), "Nobody lists the fence log");
+  }
+
+  private Optional<String> unreadLapses() {
+    Optional<List<Lapse>> lapses =
+        pages(
+            (after, then) ->
+                operator.ask(authority -> authority.custodian().lapses(after, PAGE), then));
+    lapses.ifPresent(run.watch()::checkAlarms);
+    return unless(lapses.isPresent(), "Nobody lists the lapses");
+  }
+
+  /**
+   * The newest erasure must be purged with nobody asking, and every store must answer a recheck.
+   */
+  private Optional<String> unfinishedWatch() {
+    if (history.erasures().isEmpty()) {
+      return Optional.empty();
+    }
+    String subject = history.erasures().lastEntry().getValue().subject();
+    Rechecked result =
+        this.<Rechecked>answer(
+                then -> operator.recheck(subject, ANSWER.multipliedBy(9).dividedBy(10), then))
+            .orElse(null);
+    if (result == null) {
+      return Optional.of("Nobody rechecks " + subject);
+    }
+    return run.cluster().owners(subject).stream()
+        .filter(
+            node ->
+                !history.retiring(node.store()) && !node.ailments().neverSwept.contains(subject))
+        .filter(node -> result.stores().get(node.store()).filter(Convergence::atRest).isEmpty())
+        .map(node -> node + " has not purged and rechecked " + subject + ": " + result)
+        .findFirst();
+  }
+
+  private static boolean atRest(Aftermath store) {
+    return store.getPurgedAtMs() != 0 && store.getRecheck().getResult().getRows() == 0;
   }
 
   private Optional<String> silence(StoreHost node) {

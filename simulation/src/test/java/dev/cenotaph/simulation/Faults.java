@@ -3,6 +3,7 @@ package dev.cenotaph.simulation;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.simulation.authority.AuthorityHost;
+import dev.cenotaph.simulation.checks.History.Tombstone;
 import dev.cenotaph.simulation.store.Ailments;
 import dev.cenotaph.simulation.store.Row;
 import dev.cenotaph.simulation.store.StoreHost;
@@ -14,9 +15,11 @@ import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The faults that have a target. Each run draws from a subset of them. To add one, list it. */
 final class Faults {
@@ -54,6 +57,7 @@ final class Faults {
           new Fault("subject fails to sweep", () -> ail(this::failSubject)),
           new Fault("sweeper lies", () -> ail(ailments -> ailments.sweeperLies = true)),
           new Fault("engine is flaky", () -> ail(ailments -> ailments.flaky = true)),
+          new Fault("rows are planted", this::plant),
           new Fault("spool disk is full", this::fillSpoolDisk));
   private boolean healed;
 
@@ -234,6 +238,34 @@ final class Faults {
     }
     run.operator().retire(store);
     return store;
+  }
+
+  /** Then asks after the erasure again and again, to catch the lapse at each of its steps. */
+  private Object plant() {
+    var erasures = run.history().erasures();
+    if (erasures.isEmpty()) {
+      return null;
+    }
+    Map.Entry<Long, Tombstone> erasure =
+        world.chance(0.7) ? erasures.lastEntry() : world.pick(List.copyOf(erasures.entrySet()));
+    String subject = erasure.getValue().subject();
+    List<StoreHost> owners = cluster.owners(subject);
+    StoreHost node = world.chance(0.85) ? world.pick(owners) : store();
+    if (!node.process().alive() || owners.get(0).ailments().neverSwept.contains(subject)) {
+      return null;
+    }
+    long generation = erasure.getValue().generation() - 1;
+    List<Row> rows =
+        Stream.generate(() -> Row.plant(world.nextId(), subject, generation, world.chance(0.4)))
+            .limit(world.random().nextInt(1, 6))
+            .toList();
+    node.plant(rows);
+    run.watch().planted(node, erasure.getValue(), rows);
+    for (int i = 0; i < 20; i++) {
+      world.after(
+          world.between(100, 5000), () -> run.operator().status(erasure.getKey(), status -> {}));
+    }
+    return node + " " + rows;
   }
 
   private void failSubject(Ailments ailments) {

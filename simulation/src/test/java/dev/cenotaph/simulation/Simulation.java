@@ -5,6 +5,7 @@ import dev.cenotaph.simulation.checks.AuditChecks;
 import dev.cenotaph.simulation.checks.DiskChecks;
 import dev.cenotaph.simulation.checks.History;
 import dev.cenotaph.simulation.checks.RowChecks;
+import dev.cenotaph.simulation.checks.WatchChecks;
 import dev.cenotaph.simulation.clients.Apps;
 import dev.cenotaph.simulation.clients.Operator;
 import dev.cenotaph.simulation.world.World;
@@ -23,6 +24,7 @@ final class Simulation {
   private final History history;
   private final AuditChecks audit;
   private final RowChecks rows;
+  private final WatchChecks watch;
   private final Apps apps;
   private final Operator operator;
 
@@ -39,8 +41,9 @@ final class Simulation {
     cluster.stores().forEach(node -> history.toldRegistered(node.store()));
     audit = new AuditChecks(world, cluster.authorities().audit());
     rows = new RowChecks(world, history, audit);
+    watch = new WatchChecks(world, history, cluster.stores());
     apps = new Apps(world, rows, new DiskChecks(world, history, cluster.stores()));
-    operator = new Operator(world, cluster.authorities(), history);
+    operator = new Operator(world, cluster.authorities(), history, watch);
   }
 
   /** Requests and faults, then healing and convergence. Throws the first {@link Violation}. */
@@ -82,6 +85,10 @@ final class Simulation {
 
   RowChecks rows() {
     return rows;
+  }
+
+  WatchChecks watch() {
+    return watch;
   }
 
   Apps apps() {

@@ -42,6 +42,8 @@ final class Workload {
     repeat(world.between(200, 1200), () -> erase(world.pick(ERASABLE)));
     repeat(world.between(150, 1500), () -> reopen(world.pick(ERASABLE)));
     repeat(world.between(300, 1000), this::status);
+    repeat(world.between(500, 20_000), operator::purge);
+    repeat(world.between(300, 5000), () -> recheck(world.pick(ERASABLE)));
   }
 
   void stop() {
@@ -122,6 +124,13 @@ final class Workload {
     } else {
       operator.lookUp(subject, () -> probe(subject));
     }
+  }
+
+  private void recheck(String subject) {
+    operator.recheck(
+        subject,
+        world.between(10, 1000),
+        result -> operator.status(result.erasureId(), erasure -> {}));
   }
 
   /** Asks after a recent erasure, or one that nobody has been told of yet. */

@@ -44,7 +44,7 @@ public final class DiskChecks {
     }
     for (Row row : process.engine().rows().values()) {
       for (History.Completion done : history.completions(row.subject())) {
-        if (done.toldAt() <= sentAt && row.generation() <= done.generation()) {
+        if (!row.planted() && done.toldAt() <= sentAt && row.generation() <= done.generation()) {
           world.require(
               false, Promise.RESTORED_SERVES_NOTHING, "%s serves while it holds %s", node, row);
         }
@@ -74,7 +74,8 @@ public final class DiskChecks {
 
   private void checkRows(StoreHost node, Collection<Row> rows, String where) {
     for (Row row : rows) {
-      if (row.generation() <= history.confirmedThrough(node.store(), row.subject())) {
+      if (!row.planted()
+          && row.generation() <= history.confirmedThrough(node.store(), row.subject())) {
         world.require(false, Promise.COMPLETE_MEANS_ZERO, "%s holds %s %s", node, row, where);
       }
     }

@@ -1,6 +1,7 @@
 package dev.cenotaph.simulation.clients;
 
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.Custodian.Rechecked;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -9,6 +10,7 @@ import dev.cenotaph.simulation.authority.Authorities;
 import dev.cenotaph.simulation.authority.AuthorityProcess;
 import dev.cenotaph.simulation.checks.History;
 import dev.cenotaph.simulation.checks.History.Tombstone;
+import dev.cenotaph.simulation.checks.WatchChecks;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
@@ -28,10 +30,12 @@ public final class Operator {
   private final World world;
   private final Authorities authorities;
   private final History history;
+  private final WatchChecks watch;
   private final Caller caller;
   private int registryChanges;
 
-  public Operator(World world, Authorities authorities, History history) {
+  public Operator(World world, Authorities authorities, History history, WatchChecks watch) {
+    this.watch = watch;
     this.world = world;
     this.authorities = authorities;
     this.history = history;
@@ -93,6 +97,7 @@ public final class Operator {
 
   public void status(long id, Consumer<Erasure> found) {
     boolean known = history.erasures().containsKey(id);
+    Consumer<Erasure> judge = watch.asking();
     ask(
         authority -> authority.erasure(id),
         answer -> {
@@ -102,6 +107,7 @@ public final class Operator {
               "Erasure %d is gone",
               id);
           answer.ifPresent(history::toldStatus);
+          answer.ifPresent(judge);
           answer.ifPresent(found);
         });
   }
@@ -117,6 +123,16 @@ public final class Operator {
           }
           answered.accept(complete);
         });
+  }
+
+  public void purge() {
+    ask(
+        authority -> authority.custodian().purge("", NAME),
+        through -> world.note("purge asked", through));
+  }
+
+  public void recheck(String subject, Duration wait, Consumer<Rechecked> answered) {
+    ask(authority -> authority.custodian().recheck(subject, wait, NAME), answered);
   }
 
   public void register(StoreSpec store) {

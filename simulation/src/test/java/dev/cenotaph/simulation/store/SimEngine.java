@@ -10,8 +10,10 @@ import dev.cenotaph.simulation.world.World;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Stands in for an engine and its journal. Applied writes reach the data folder only at a
@@ -28,10 +30,12 @@ public final class SimEngine implements Engine, Verifier {
   private final Ailments ailments;
   private final ListMultimap<String, Row> rows = ArrayListMultimap.create();
   private final Set<Row> sweptSinceCommit = new HashSet<>();
+  private final Set<Row> removedByPatrol;
   private int applied;
   private long changes;
 
-  SimEngine(World world, StoreDisks disks, Ailments ailments) {
+  SimEngine(World world, StoreDisks disks, Ailments ailments, Set<Row> removedByPatrol) {
+    this.removedByPatrol = removedByPatrol;
     this.world = world;
     this.disks = disks;
     this.ailments = ailments;
@@ -58,8 +62,30 @@ public final class SimEngine implements Engine, Verifier {
     changes++;
   }
 
+  void plant(List<Row> planted) {
+    apply(planted, applied);
+    disks.data = disks.data.holding(Stream.concat(disks.data.rows().stream(), planted.stream()));
+  }
+
+  /** Durably removes a row that a scan reported, and says whether it was still there. */
+  boolean removeFound(String subject, long id) {
+    Optional<Row> found = rows.get(subject).stream().filter(row -> row.id() == id).findFirst();
+    found.ifPresent(
+        row -> {
+          world.note("row removed by the patrol", row);
+          rows.remove(subject, row);
+          removedByPatrol.add(row);
+          disks.data =
+              disks
+                  .data
+                  .holding(disks.data.rows().stream().filter(other -> other.id() != id))
+                  .littered(row);
+        });
+    return found.isPresent();
+  }
+
   DataFolder snapshot() {
-    return new DataFolder(List.copyOf(rows.values()), applied, progress());
+    return disks.data.holding(List.copyOf(rows.values()), applied, progress());
   }
 
   void checkpoint() {
@@ -84,6 +110,7 @@ public final class SimEngine implements Engine, Verifier {
         world.note("row swept", row);
         rows.remove(subject, row);
         sweptSinceCommit.add(row);
+        disks.data = disks.data.littered(row);
         removed[i] += subject.equals(HUGE_SUBJECT) ? HUGE_ROW : 1;
       }
     }
@@ -95,7 +122,7 @@ public final class SimEngine implements Engine, Verifier {
     failIfFlaky();
     DataFolder data = disks.data;
     List<Row> left = data.rows().stream().filter(row -> !sweptSinceCommit.contains(row)).toList();
-    disks.data = new DataFolder(left, data.marker(), progress);
+    disks.data = data.holding(left, data.marker(), progress);
     sweptSinceCommit.clear();
   }
 
@@ -116,11 +143,11 @@ public final class SimEngine implements Engine, Verifier {
 
   private List<Row> find(Target target) {
     return rows.get(target.subject()).stream()
-        .filter(row -> row.generation() <= target.throughGeneration())
+        .filter(row -> row.indexed() && row.generation() <= target.throughGeneration())
         .toList();
   }
 
-  private void failIfFlaky() throws IOException {
+  void failIfFlaky() throws IOException {
     if (ailments.flaky && world.chance(0.5)) {
       throw new IOException("Input/output error");
     }

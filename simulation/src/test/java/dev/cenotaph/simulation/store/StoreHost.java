@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.config.Lease;
@@ -12,7 +11,9 @@ import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The machine of one shard of a store. */
 public final class StoreHost extends Host {
@@ -24,6 +25,7 @@ public final class StoreHost extends Host {
   private final List<DataFolder> backups = new ArrayList<>();
   private final List<StoreDisks> images = new ArrayList<>();
   private final List<StoreProcess> abandoned = new ArrayList<>();
+  private final Set<Row> removedByPatrol = new HashSet<>();
   private StoreDisks disks = new StoreDisks();
   private DataFolder original = DataFolder.EMPTY;
   private Identity identity;
@@ -94,8 +96,17 @@ public final class StoreHost extends Host {
 
   /** Gives a store rows from before it joined. Only before its first start. */
   public void preload(List<Row> rows) {
-    original = new DataFolder(rows, 0, Positions.NONE);
+    original = DataFolder.EMPTY.holding(rows.stream());
     disks.data = original;
+  }
+
+  /** Puts rows into a running node behind its gate. */
+  public void plant(List<Row> rows) {
+    program.engine().plant(rows);
+  }
+
+  public Set<Row> removedByPatrol() {
+    return removedByPatrol;
   }
 
   /** Takes a backup if the node runs, and keeps an image of its disks. */

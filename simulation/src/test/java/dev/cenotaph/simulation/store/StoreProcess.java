@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.store;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Environment;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
@@ -53,7 +54,7 @@ public final class StoreProcess implements Endpoint {
     logLoop = process.loop("log");
     engineLoop = process.loop("engine");
     readLoop = process.loop("reads");
-    engine = new SimEngine(world, disks, host.ailments());
+    engine = new SimEngine(world, disks, host.ailments(), host.removedByPatrol());
     replayed = engine.applied();
     inbox.execute(this::start);
   }
@@ -117,7 +118,10 @@ public final class StoreProcess implements Endpoint {
             new SimLink(world.network(), inbox, host.authorities()),
             world.random(),
             new CompositeMeterRegistry());
-    participant = Participant.start(identity, host.settings(), env, engine, engine);
+    Custody custody = new SimCustody(world, engine, disks).custody();
+    participant =
+        Participant.start(
+            identity, host.settings(), env, new Participant.Storage(engine, engine, custody));
     engineLoop.every(UPKEEP, this::upkeep);
     if (host.primary() == null) {
       replay(replayed, logAfter(replayed));

@@ -27,8 +27,19 @@ public enum Promise {
   COMMITTED_IS_FOREVER,
   /** Every authority member, in every life, has the same audit trail, which only grows. */
   ONE_AUDIT_CHAIN,
-  /** No store reports divergence, since no fault here makes the authority forget. */
+  /**
+   * No store reports divergence, since no fault here makes the authority forget, and no erasure
+   * lapses unless a row was planted.
+   */
   NO_FALSE_ALARM,
+  /** The patrol removes no row before the authority has recorded a lapse for it. */
+  FIND_IS_ON_RECORD,
+  /** After a find, a store is not shown as verified while rows planted with it remain. */
+  LAPSE_ENDS_CLEAN,
+  /** Once faults heal, every planted row goes, indexed or not, on whichever shard it lies. */
+  PLANTED_ROW_IS_SWEPT,
+  /** A store that is shown as purged is verified, and its files hold no bytes of the rows. */
+  PURGED_MEANS_GONE,
   /** No task throws, and no call fails in a way that its contract does not list. */
   NO_CRASH,
   /** Once faults heal, erasures complete, spools empty, replicas catch up and all nodes serve. */

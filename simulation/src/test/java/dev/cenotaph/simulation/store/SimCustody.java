@@ -1,0 +1,70 @@
+package dev.cenotaph.simulation.store;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.Purger;
+import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.simulation.world.World;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/** Scans and purges a {@link SimEngine}. A scan takes a few rows at a time, in order of id. */
+record SimCustody(World world, SimEngine engine, StoreDisks disks) implements RowScan, Purger {
+  Custody custody() {
+    return new Custody(this, this, List::of);
+  }
+
+  @Override
+  public Stretch scan(String cursor, int limit) throws IOException {
+    engine.failIfFlaky();
+    long after = cursor.isEmpty() ? 0 : Long.parseLong(cursor);
+    int size = world.random().nextInt(1, world.chance(0.5) ? 3 : 60);
+    var rows =
+        engine.rows().values().stream()
+            .filter(row -> Math.abs(row.id()) > after)
+            .sorted(Comparator.comparingLong(row -> Math.abs(row.id())))
+            .limit(size)
+            .toList();
+    List<Row> seen =
+        rows.stream()
+            .map(
+                row ->
+                    new Row(
+                        row.subject(),
+                        row.generation(),
+                        ByteString.copyFrom(Longs.toByteArray(row.id()))))
+            .toList();
+    if (rows.size() < size) {
+      return Stretch.last(seen);
+    }
+    String next = Long.toString(Math.abs(rows.get(size - 1).id()));
+    return new Stretch(seen, next, next, 0.5);
+  }
+
+  @Override
+  public long remove(List<Row> rows) throws IOException {
+    engine.failIfFlaky();
+    return rows.stream()
+        .filter(
+            row ->
+                engine.removeFound(row.subject(), Longs.fromByteArray(row.locator().toByteArray())))
+        .count();
+  }
+
+  @Override
+  public void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException {
+    engine.failIfFlaky();
+    world.count("state: node purges");
+    disks.data = disks.data.purgedOf(swept);
+  }
+
+  @Override
+  public Positions purged() {
+    return disks.data.purged();
+  }
+}
