@@ -21,6 +21,7 @@
     <module>client</module>
     <module>participant</module>
     <module>participant-contract</module>
+    <module>agent</module>
     <module>engines</module>
     <module>store</module>
     <module>authority</module>

@@ -7,6 +7,8 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CatchUpReply;
+import dev.cenotaph.protocol.v1.CatchUpRequest;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
@@ -166,6 +168,15 @@ public final class StoreClient {
   public CompletableFuture<Long> count(String subject) {
     CountRequest request = CountRequest.newBuilder().setSubject(Ids.subject(subject)).build();
     return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
+  }
+
+  /**
+   * Passes a barrier for an external store. It completes once the store that holds the subject has
+   * every erasure acknowledged before the call, and gives the position of its fences.
+   */
+  public CompletableFuture<Long> catchUp(String subject) {
+    return call(owner(subject), RowsGrpc.getCatchUpMethod(), CatchUpRequest.getDefaultInstance())
+        .thenApply(CatchUpReply::getPosition);
   }
 
   /**

@@ -18,6 +18,8 @@ public final class Engines {
       case APPEND_LOG -> AppendLogEngine::new;
       case BLOB -> BlobEngine::new;
       case SEARCH -> SearchEngine::new;
+      case EXTERNAL ->
+          throw new IllegalArgumentException("An external store runs its own agent instead");
     };
   }
 }

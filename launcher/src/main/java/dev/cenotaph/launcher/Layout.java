@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreKind;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -111,6 +112,12 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
 
   public NodeSpec spec(String node) {
     return cluster.map().node(node);
+  }
+
+  /** Whether the node is an external store's agent, which that store's team starts. */
+  public boolean isAgent(String node) {
+    String store = spec(node).store();
+    return store != null && cluster.map().store(store).kind() == StoreKind.EXTERNAL;
   }
 
   void checkHere(String node) {

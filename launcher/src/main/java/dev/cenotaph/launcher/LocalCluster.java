@@ -1,5 +1,6 @@
 package dev.cenotaph.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.base.Stopwatch;
@@ -30,6 +31,7 @@ public final class LocalCluster {
     this.layout = layout;
     nodes =
         layout.nodes().stream()
+            .filter(name -> !layout.isAgent(name))
             .collect(
                 toImmutableMap(
                     name -> name, name -> new LocalNode(layout, name, () -> command.apply(name))));
@@ -55,6 +57,8 @@ public final class LocalCluster {
 
   public LocalNode node(String name) {
     layout.checkHere(name);
+    checkArgument(
+        !layout.isAgent(name), "%s is an external store's agent, which is run by itself", name);
     return Objects.requireNonNull(nodes.get(name));
   }
 

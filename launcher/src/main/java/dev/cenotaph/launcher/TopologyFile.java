@@ -27,6 +27,9 @@ record TopologyFile(
     @Nullable List<Host> hosts) {
   private static final int MAX_SHARDS = 1024;
 
+  /** An external store judges its clients' writes itself, which it can do only under a lease. */
+  private static final Lease EXTERNAL = new Lease(5, Lease.Use.ALWAYS);
+
   record Store(String name, @Nullable StoreKind kind, @Nullable String primary) {
     Store {
       checkArgument(name != null, "a store needs a name");
@@ -99,8 +102,16 @@ record TopologyFile(
     StoreKind kind = source.kind();
     if (kind == null) {
       throw new IllegalArgumentException(
-          "store " + source.name() + " needs a kind: key-value, append-log, blob, search or queue");
+          "store "
+              + source.name()
+              + " needs a kind: key-value, append-log, blob, search, queue or external");
     }
+    checkArgument(
+        kind != StoreKind.EXTERNAL || store.primary() == null,
+        "%s cannot follow %s, which is external",
+        name,
+        source.name());
+    Lease lease = chosenLeases().getOrDefault(name, kind == StoreKind.EXTERNAL ? EXTERNAL : null);
     int count = counts().getOrDefault(source.name(), 1);
     checkArgument(
         requireNonNullElse(store.kind(), kind) == kind
@@ -110,12 +121,7 @@ record TopologyFile(
         source.name());
     Schedule inherited = chosenSchedules().getOrDefault(source.name(), Schedule.DEFAULT);
     return new StoreSpec(
-        name,
-        kind,
-        count,
-        store.primary(),
-        chosenLeases().get(name),
-        chosenSchedules().getOrDefault(name, inherited));
+        name, kind, count, store.primary(), lease, chosenSchedules().getOrDefault(name, inherited));
   }
 
   private Store named(String name, String by) {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,19 @@ final class AuditShipper {
     while (!toSpool.isEmpty()) {
       spool(take(toSpool));
     }
+  }
+
+  /** Spools events that the engine recorded itself, under their own boot id. */
+  void adopt(RefusalBatch recorded, CompletableFuture<Boolean> saved) {
+    RefusalBatch batch =
+        recorded.toBuilder().setNode(source.getNode()).setStore(source.getStore()).build();
+    spooler.run(
+        () -> spool.add(batch),
+        () -> {
+          saved.complete(true);
+          unspool();
+        },
+        saved::completeExceptionally);
   }
 
   /** Ships whatever the spool holds, one batch at a time. */

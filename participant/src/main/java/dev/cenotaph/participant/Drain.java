@@ -4,6 +4,7 @@ import dev.cenotaph.core.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers what the gate has admitted, so that a sweep can wait for it. Gate loop only. */
 final class Drain {
@@ -14,9 +15,15 @@ final class Drain {
   private final Loop loop;
   private final List<Admitted> admitted = new ArrayList<>();
   private int tidyAt = FIRST_TIDY;
+  private @Nullable Mirror mirror;
 
   Drain(Loop loop) {
     this.loop = loop;
+  }
+
+  /** An engine that judges writes itself goes on admitting them until it has the fence. */
+  void include(Mirror mirror) {
+    this.mirror = mirror;
   }
 
   void track(long fencePosition, CompletableFuture<?> settled) {
@@ -29,6 +36,9 @@ final class Drain {
 
   /** Runs {@code then} once all work admitted without the fence at {@code position} has settled. */
   void after(long position, Runnable then) {
+    if (mirror != null) {
+      track(position - 1, mirror.at(position));
+    }
     CompletableFuture<?>[] open =
         admitted.stream()
             .filter(work -> work.fencePosition < position && !work.settled.isDone())

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class HeldLease {
   private long waitingSince;
   private long endsAt;
   private long earlierLeasesEndAt;
+  private @Nullable LongSupplier installed;
 
   HeldLease(Loop loop, @Nullable Lease terms) {
     this.loop = loop;
@@ -39,6 +41,19 @@ final class HeldLease {
   /** 0 if the store has no lease. */
   int lengthMs() {
     return terms == null ? 0 : (int) terms.length().toMillis();
+  }
+
+  /**
+   * Gives the lease to an engine that has the fences up to {@code installed}. Only those are
+   * reported from now on, and the node's own requests always wait for a barrier.
+   */
+  void handOn(LongSupplier installed) {
+    this.installed = installed;
+  }
+
+  /** When the lease ends, on the loop's clock. */
+  long endsAt() {
+    return endsAt;
   }
 
   /** The incarnation is acknowledged, so an earlier one can renew no more. */
@@ -57,6 +72,7 @@ final class HeldLease {
     request.setLease(
         LeaseClaim.newBuilder()
             .setLengthMs(lengthMs())
+            .setUninstalled(installed == null ? 0 : request.getPosition() - installed.getAsLong())
             .setEarlierMayHold(loop.nanos() - earlierLeasesEndAt < 0));
   }
 
@@ -70,7 +86,7 @@ final class HeldLease {
 
   /** Whether requests that have already arrived may be judged now, with no barrier. */
   boolean covers() {
-    if (terms == null || loop.nanos() - endsAt >= 0) {
+    if (terms == null || installed != null || loop.nanos() - endsAt >= 0) {
       return false;
     }
     return terms.use() == Lease.Use.ALWAYS

@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,7 @@ public final class Participant {
   private final FencedGate gate;
   private final SweepPass.Tools tools;
   private final @Nullable Custody custody;
+  private final @Nullable Mirror mirror;
   private @Nullable Saga saga;
   private volatile @Nullable Watch watch;
   private long incarnation;
@@ -107,6 +109,13 @@ public final class Participant {
     Wiring wiring = new Wiring();
     lease = new HeldLease(loop, identity.store().lease());
     barrier = new Barrier(loop, link, fences, settings.barrierInterval(), lease, wiring);
+    if (storage.engine instanceof MirroredEngine mirrored) {
+      Worker installer = new Worker(env.loops().apply("mirror"), loop);
+      mirror = new Mirror(mirrored, installer, fences, lease, barrier::request);
+      drain.include(mirror);
+    } else {
+      mirror = null;
+    }
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier);
     Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, wiring);
@@ -116,6 +125,25 @@ public final class Participant {
 
   public Gate gate() {
     return gate;
+  }
+
+  /** Null unless the engine is a {@link MirroredEngine}. */
+  public @Nullable Mirror mirror() {
+    return mirror;
+  }
+
+  /**
+   * Takes over refusals that the engine has recorded itself. The result is true once they are
+   * durable, and false if the spool is full. Handing them over twice is safe.
+   */
+  public CompletableFuture<Boolean> audit(RefusalBatch recorded) {
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    if (spool.bytes() >= settings.spoolBytes()) {
+      saved.complete(false);
+    } else {
+      loop.execute(() -> audit.adopt(recorded, saved));
+    }
+    return saved;
   }
 
   /** Says that the store has rolled forward. Until then only {@link Gate#replay} passes. */
@@ -293,6 +321,9 @@ public final class Participant {
       }
     }
     gate.release();
+    if (mirror != null) {
+      mirror.advance(condition);
+    }
     if (saga != null
         && barrier.passed() > 0
         && standing == Standing.CURRENT

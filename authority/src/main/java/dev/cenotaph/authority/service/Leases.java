@@ -82,9 +82,10 @@ final class Leases {
    */
   boolean answering(BarrierRequest request, Replica replica) {
     String node = request.getFrom().getNode();
+    long reported = request.getPosition() - request.getLease().getUninstalled();
     if (!request.getLease().getEarlierMayHold()
-        && request.getPosition() > reportedByAll.getOrDefault(node, 0L)) {
-      reportedByAll.put(node, request.getPosition());
+        && reported > reportedByAll.getOrDefault(node, 0L)) {
+      reportedByAll.put(node, reported);
     }
     if (request.getLease().getLengthMs() == 0) {
       return false;
@@ -92,8 +93,8 @@ final class Leases {
     synchronized (this) {
       long position = replica.read(View::position).orElse(0L);
       Holder holder = holders.computeIfAbsent(request.getFrom(), first -> new Holder());
-      boolean news = request.getPosition() > holder.reported;
-      holder.reported = Math.max(holder.reported, request.getPosition());
+      boolean news = reported > holder.reported;
+      holder.reported = Math.max(holder.reported, reported);
       holder.forgetEnded(loop.nanos());
       if (!holder.grants.isEmpty() && holder.grants.getLast().position >= position) {
         position = holder.grants.removeLast().position;

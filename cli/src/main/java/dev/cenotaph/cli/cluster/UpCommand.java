@@ -12,6 +12,7 @@ import dev.cenotaph.launcher.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,16 +60,27 @@ public final class UpCommand extends ClusterCommand {
             ? reuse(topology)
             : Layout.create(
                 dir, new Plan(topology, Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE)));
-    LocalCluster.of(layout).up();
+    LocalCluster cluster = LocalCluster.of(layout);
+    cluster.up();
     Result result =
         new Result(
             Layout.clusterFile(layout.dir()).toString(),
-            layout.nodes().size(),
+            cluster.nodes().size(),
             layout.cluster().map().authority().get(0).http());
     print(
         result,
-        "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s"
-            .formatted(result.nodes(), result.authority(), result.clusterFile()));
+        "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s%s"
+            .formatted(result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
+  }
+
+  private static String agents(Layout layout) {
+    return layout.nodes().stream()
+        .filter(layout::isAgent)
+        .map(
+            node ->
+                "%nErasures wait for %s. Start its agent with %s"
+                    .formatted(node, layout.folder(node).config()))
+        .collect(Collectors.joining());
   }
 
   private void startHost() throws IOException {

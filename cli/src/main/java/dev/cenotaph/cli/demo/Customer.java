@@ -55,6 +55,7 @@ record Customer(String id, String name) {
             1 + random.nextInt(40_000) / 100.0,
             PAYEES.get(random.nextInt(PAYEES.size())));
     return switch (store.kind()) {
+      case EXTERNAL -> throw new IllegalArgumentException("The demo has no external store");
       case KEY_VALUE ->
           row("entry/" + serial, "{\"holder\":\"" + name + "\",\"paid\":\"" + payment + "\"}");
       case BLOB ->

@@ -13,5 +13,8 @@ public enum StoreKind {
   @JsonProperty("search")
   SEARCH,
   @JsonProperty("queue")
-  QUEUE
+  QUEUE,
+  /** A store that a team already runs. Its node is an agent, which that team starts. */
+  @JsonProperty("external")
+  EXTERNAL
 }

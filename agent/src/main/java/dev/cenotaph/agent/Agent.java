@@ -1,0 +1,133 @@
+package dev.cenotaph.agent;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.http.HttpServer;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.participant.rpc.FenceCopyService;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.rpc.Servers;
+import io.grpc.Server;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node of an external store. It keeps one incarnation running, and starts another whenever the
+ * store is lost or rolled back. A {@code main} is one line:
+ *
+ * <pre>{@code NodeProcess.run(args, node -> Agent.start(node, MyStore::open));}</pre>
+ */
+public final class Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration AFTER_LOSS = Duration.ofSeconds(1);
+
+  private final Node node;
+  private final ExternalStore.Opener opener;
+  private final AtomicReference<Participant> newest = new AtomicReference<>();
+  private volatile @Nullable Session session;
+  private volatile String trouble = "it is starting";
+
+  private Agent(Node node, ExternalStore.Opener opener) {
+    this.node = node;
+    this.opener = opener;
+  }
+
+  /** Starts listening at once, and connects to the store in the background. */
+  public static Closeable start(Node node, ExternalStore.Opener opener) throws IOException {
+    NodeConfig config = node.config();
+    String store = config.self().store();
+    checkArgument(
+        store != null && config.cluster().store(store).kind() == StoreKind.EXTERNAL,
+        "%s is not a node of an external store",
+        config.name());
+    Agent agent = new Agent(node, opener);
+    Closer closer = Closer.create();
+    try {
+      GatedReads reads = closer.register(new GatedReads(config, agent::current));
+      Server rpc =
+          Servers.start(
+              config,
+              node.grants(),
+              List.of(
+                  new AgentService(reads),
+                  new FenceCopyService(config.cluster(), agent.newest::get)));
+      closer.register(rpc::shutdownNow);
+      HttpServer http = HttpServer.start(node, agent::serving, new AgentRoutes(reads)::addTo);
+      closer.register(http::close);
+      Thread keeper = new Thread(agent::keepRunning, "agent");
+      keeper.start();
+      closer.register(
+          () -> {
+            keeper.interrupt();
+            Uninterruptibles.joinUninterruptibly(keeper);
+          });
+      return closer;
+    } catch (IOException | RuntimeException e) {
+      closer.close();
+      throw e;
+    }
+  }
+
+  private boolean serving() {
+    Session now = session;
+    return now != null && now.serving();
+  }
+
+  private Session current() {
+    Session now = session;
+    if (now == null) {
+      throw new GateClosedException(
+          GateClosedException.Kind.UNVERIFIED, "The agent has no store: " + trouble);
+    }
+    return now;
+  }
+
+  private void keepRunning() {
+    try {
+      while (true) {
+        try (Session opened = new Session(node, opener.open())) {
+          watch(opened);
+        } catch (IOException e) {
+          String cause = String.valueOf(e.getMessage());
+          if (!cause.equals(trouble)) {
+            LOG.error("The store is out of service, and will be tried again: {}", cause);
+          }
+          trouble = cause;
+        }
+        Thread.sleep(AFTER_LOSS.toMillis());
+      }
+    } catch (InterruptedException stopped) {
+      LOG.info("The agent has stopped; the store closes when its lease ends");
+    }
+  }
+
+  private void watch(Session opened) throws IOException, InterruptedException {
+    session = opened;
+    newest.set(opened.participant());
+    trouble = "it is starting";
+    node.meters().counter("cenotaph.agent.incarnations").increment();
+    try {
+      while (opened.participant().condition() != Condition.SUPERSEDED) {
+        opened.store().check();
+        Thread.sleep(opened.shipRefusals() ? 0 : POLL.toMillis());
+      }
+      Fatal.halt("Stopping", new IllegalStateException("Another agent has started as this node"));
+    } finally {
+      session = null;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.cenotaph.agent;
+
+import com.google.common.base.Throwables;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.config.Role;
+import io.javalin.http.Context;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** An agent's HTTP API: how it stands, and a subject's raw count. */
+final class AgentRoutes {
+  private final GatedReads reads;
+
+  AgentRoutes(GatedReads reads) {
+    this.reads = reads;
+  }
+
+  void addTo(Routes routes) {
+    routes.get(
+        "/v1/status", context -> answer(context, reads::status), Role.OPERATOR, Role.AUDITOR);
+    routes.get(
+        "/v1/subjects/{subject}/count",
+        context ->
+            answer(context, () -> Map.of("rows", reads.count(context.pathParam("subject")).join())),
+        Role.OPERATOR,
+        Role.AUDITOR,
+        Role.WRITER);
+  }
+
+  private static void answer(Context context, Supplier<Object> body) {
+    try {
+      Bodies.write(context, body.get());
+    } catch (CompletionException | GateClosedException e) {
+      throw new Problem(503, String.valueOf(Throwables.getRootCause(e).getMessage()));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.cenotaph.agent;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.Mirror;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Reads of the store, each behind a barrier. The gate's memory budget bounds what waits. */
+final class GatedReads implements Closeable {
+  private static final int THREADS = 4;
+
+  /** A request inside the gate of an incarnation that ends would otherwise never be answered. */
+  private static final long PATIENCE_S = 30;
+
+  private interface Read<T> {
+    T from(ExternalStore store, ReadFilter filter) throws IOException;
+  }
+
+  private final Identity identity;
+  private final Supplier<Session> session;
+  private final ExecutorService readers =
+      Executors.newFixedThreadPool(
+          THREADS, new ThreadFactoryBuilder().setNameFormat("read-%d").setDaemon(true).build());
+
+  GatedReads(NodeConfig config, Supplier<Session> session) {
+    identity = Identity.of(config);
+    this.session = session;
+  }
+
+  Participant.Status status() {
+    return session.get().participant().status();
+  }
+
+  CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
+    checkArgument(
+        limit >= 0 && limit <= Limits.PAGE_ROWS, "A page has at most %s rows", Limits.PAGE_ROWS);
+    return read(
+        subject,
+        (store, filter) -> {
+          RowPage page = store.list(subject, cursor, limit == 0 ? Limits.PAGE_ROWS : limit);
+          if (filter.deadThrough(subject) == Long.MAX_VALUE) {
+            return RowPage.getDefaultInstance();
+          }
+          List<Row> shown = page.getRowsList().stream().filter(row -> shows(filter, row)).toList();
+          return page.toBuilder().clearRows().addAllRows(shown).build();
+        });
+  }
+
+  CompletableFuture<Optional<Row>> get(String subject, String key) {
+    return read(
+        subject, (store, filter) -> store.get(subject, key).filter(row -> shows(filter, row)));
+  }
+
+  /** From the verifier, beneath the read filter. */
+  CompletableFuture<Long> count(String subject) {
+    List<Target> all = List.of(new Target(subject, Long.MAX_VALUE));
+    return read(subject, (store, filter) -> store.verifier().count(all)[0]);
+  }
+
+  /** Completes once the store itself holds every erasure acknowledged before the call. */
+  CompletableFuture<Long> barrier() {
+    return inSession(
+        now -> {
+          Mirror mirror = now.participant().mirror();
+          if (mirror == null) {
+            throw new IllegalArgumentException("This store keeps no fences of its own");
+          }
+          return now.participant().gate().read(filter -> mirror.caughtUp());
+        });
+  }
+
+  private static boolean shows(ReadFilter filter, Row row) {
+    return filter.shows(row.getSubject(), row.getGeneration());
+  }
+
+  private <T> CompletableFuture<T> read(String subject, Read<T> read) {
+    checkArgument(identity.owns(Ids.subject(subject)), "Another shard owns this subject");
+    return inSession(
+        now ->
+            now.participant()
+                .gate()
+                .read(
+                    filter ->
+                        CompletableFuture.supplyAsync(
+                            () -> Io.call(() -> read.from(now.store(), filter)), readers)));
+  }
+
+  private <T> CompletableFuture<T> inSession(Function<Session, CompletableFuture<T>> work) {
+    return CompletableFuture.supplyAsync(session, Runnable::run)
+        .thenCompose(work)
+        .orTimeout(PATIENCE_S, SECONDS);
+  }
+
+  @Override
+  public void close() {
+    readers.shutdownNow();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.cenotaph.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.io.Closer;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.Mirror;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One incarnation: an open store, and the participant around it. */
+final class Session implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  private final Closer parts = Closer.create();
+  private final ExternalStore store;
+  private final Participant participant;
+
+  /** Takes charge of the store. */
+  Session(Node node, ExternalStore store) {
+    this.store = store;
+    NodeConfig.Folders folders = requireNonNull(node.config().folders());
+    ThreadLoop engineLoop = new ThreadLoop("engine");
+    parts.register(engineLoop::close);
+    LiveParticipant live =
+        new LiveParticipant(
+            node.config(),
+            new LiveParticipant.Store(
+                store.engine(),
+                store.verifier(),
+                engineLoop,
+                Path.of(folders.log(), "fences"),
+                Path.of(folders.auditSpool()),
+                store.custody()),
+            node.meters());
+    parts.register(live::close);
+    parts.register(store);
+    participant = live.participant();
+    participant.open();
+  }
+
+  ExternalStore store() {
+    return store;
+  }
+
+  Participant participant() {
+    return participant;
+  }
+
+  boolean serving() {
+    Mirror mirror = participant.mirror();
+    return participant.condition() == Condition.SERVING && (mirror == null || mirror.leased());
+  }
+
+  /** Moves some of the store's refusals to the node's spool, and says whether it moved any. */
+  boolean shipRefusals() throws IOException, InterruptedException {
+    List<RefusalBatch> batches = store.refusals();
+    for (RefusalBatch batch : batches) {
+      try {
+        if (!participant.audit(withValidIds(batch)).get()) {
+          return false;
+        }
+      } catch (ExecutionException e) {
+        LOG.error("Cannot write to the audit spool: {}", e.getMessage());
+        return false;
+      }
+      store.forget(batch);
+    }
+    return !batches.isEmpty();
+  }
+
+  /** A client can write under a subject that is no valid id, which the audit log would reject. */
+  private static RefusalBatch withValidIds(RefusalBatch batch) {
+    RefusalBatch.Builder valid = batch.toBuilder();
+    for (Refusal.Builder event : valid.getRefusalsBuilderList()) {
+      if (Ids.flaw(event.getSubject()) != null) {
+        String escaped = "invalid:" + URLEncoder.encode(event.getSubject(), UTF_8);
+        event.setSubject(Ascii.truncate(escaped, Ids.MAX_LENGTH, ""));
+      }
+    }
+    return valid.build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    parts.close();
+  }
+}

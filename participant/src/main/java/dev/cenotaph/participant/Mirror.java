@@ -1,0 +1,161 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the node's fences and lease into a {@link MirroredEngine}. Neither the position that the
+ * node reports nor the lease that it hands on runs ahead of the fences installed there. Gate loop
+ * only, apart from the public methods.
+ */
+public final class Mirror {
+  private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+  private static final int FENCES_PER_INSTALL = 16_384;
+  private static final long WORTH_RENEWING_NANOS = Duration.ofMillis(200).toNanos();
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
+
+  private final MirroredEngine engine;
+  private final Worker worker;
+  private final Loop loop;
+  private final FenceLog fences;
+  private final HeldLease lease;
+  private final Runnable report;
+  private final NavigableMap<Long, CompletableFuture<Long>> waiting = new TreeMap<>();
+  private Condition condition = Condition.STARTING;
+
+  /** What the engine said that it held, until that has been compared with the node's copy. */
+  private @Nullable LogHead found;
+
+  private boolean compared;
+  private long installed;
+  private boolean busy;
+  private boolean failing;
+  private boolean revoked;
+  private volatile long grantedUntil;
+
+  /** {@code report} tells the authority of a newly installed position. */
+  Mirror(MirroredEngine engine, Worker worker, FenceLog fences, HeldLease lease, Runnable report) {
+    this.engine = engine;
+    this.worker = worker;
+    this.fences = fences;
+    this.lease = lease;
+    this.report = report;
+    loop = worker.home();
+    grantedUntil = loop.nanos();
+    lease.handOn(() -> installed);
+  }
+
+  /** Whether the engine holds a lease from this incarnation. */
+  public boolean leased() {
+    return grantedUntil - loop.nanos() > 0;
+  }
+
+  /** Completes, with the position, once the engine has every fence that the node holds now. */
+  public CompletableFuture<Long> caughtUp() {
+    return CompletableFuture.supplyAsync(fences::position, loop).thenComposeAsync(this::at, loop);
+  }
+
+  CompletableFuture<Long> at(long position) {
+    return position <= installed
+        ? CompletableFuture.completedFuture(position)
+        : waiting.computeIfAbsent(position, first -> new CompletableFuture<>());
+  }
+
+  void advance(Condition now) {
+    condition = now;
+    if (busy) {
+      return;
+    }
+    if (!revoked && now != Condition.SERVING && now != Condition.STARTING) {
+      revoke();
+    } else if (found == null) {
+      busy = true;
+      worker.call(engine::installed, head -> done(() -> found = head), this::failed);
+    } else if (compared || compare(found)) {
+      update();
+    }
+  }
+
+  private boolean compare(LogHead head) {
+    long position = head.getPosition();
+    if (position > fences.position()) {
+      return false;
+    }
+    if (position > 0 && !fences.headAt(position).equals(head)) {
+      failed(new IOException("its fences are not those of this cluster"));
+      return false;
+    }
+    compared = true;
+    reached(position);
+    return true;
+  }
+
+  /** A lease rests on the fences that came with it, so it is granted only after them. */
+  private void update() {
+    long first = installed + 1;
+    long last = Math.min(fences.position(), installed + FENCES_PER_INSTALL);
+    long endsAt = lease.endsAt();
+    boolean grant =
+        condition == Condition.SERVING
+            && last == fences.position()
+            && endsAt - grantedUntil >= WORTH_RENEWING_NANOS;
+    if (last < first && !grant) {
+      return;
+    }
+    busy = true;
+    revoked &= !grant;
+    worker.run(
+        () -> {
+          if (last >= first) {
+            engine.install(fences.read(first, last), fences.headAt(last));
+          }
+          if (grant) {
+            engine.grant(() -> Duration.ofNanos(endsAt - loop.nanos()));
+            grantedUntil = endsAt;
+          }
+        },
+        () -> done(() -> reached(last)),
+        this::failed);
+  }
+
+  private void revoke() {
+    busy = true;
+    grantedUntil = loop.nanos();
+    worker.run(engine::revoke, () -> done(() -> revoked = true), this::failed);
+  }
+
+  private void reached(long position) {
+    if (position > installed) {
+      installed = position;
+      report.run();
+      while (!waiting.isEmpty() && waiting.firstKey() <= position) {
+        waiting.pollFirstEntry().getValue().complete(position);
+      }
+    }
+  }
+
+  private void done(Runnable effect) {
+    effect.run();
+    busy = false;
+    failing = false;
+    advance(condition);
+  }
+
+  private void failed(Exception error) {
+    if (!failing) {
+      LOG.error("Cannot bring the store's fences and lease up to date: {}", error.getMessage());
+    }
+    failing = true;
+    busy = true;
+    loop.schedule(AFTER_FAILURE, () -> busy = false);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * An engine that its clients reach directly, so it judges their writes itself, by its own copy of
+ * the fences and under a lease. It must refuse every request while it has no lease.
+ *
+ * <p>These calls come one at a time from a thread of their own, alongside sweeps, and may block.
+ * One that fails is repeated. No sweep begins before its fence is installed. A write that was
+ * judged earlier may still land, so a sweep must wait for those first.
+ */
+public interface MirroredEngine extends Engine {
+  /** Where its copy of the fence log ends. A new store's is at position 0. */
+  LogHead installed() throws IOException;
+
+  /**
+   * Adds the fences that end at {@code through}. Every request judged after this returns meets
+   * them. Some may be there already, and a subject's generation must never go down.
+   */
+  void install(List<Fence> fences, LogHead through) throws IOException;
+
+  /**
+   * Lets the engine trust its copy for a while. The lease must not survive a restart or a restore.
+   *
+   * @param left how long from the moment of asking, perhaps negative. Read the engine's clock first
+   *     and add this to it, so that a delay can only shorten the lease.
+   */
+  void grant(Supplier<Duration> left) throws IOException;
+
+  /** Ends any lease now. */
+  void revoke() throws IOException;
+}
