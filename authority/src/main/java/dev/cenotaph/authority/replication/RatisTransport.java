@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.replication;
 
+import java.io.IOException;
+import java.time.Duration;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
@@ -35,6 +37,22 @@ public final class RatisTransport implements RpcType {
   private static final class RewindingAppender extends GrpcLogAppender {
     RewindingAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
       super(server, leader, follower);
+    }
+
+    @Override
+    public void run() throws IOException {
+      try (Redialler ignored =
+          new Redialler(
+              "redial-" + getFollowerId(),
+              Redialler.PATIENCE,
+              this::silence,
+              () -> getServerRpc().getProxies().resetProxy(getFollowerId()))) {
+        super.run();
+      }
+    }
+
+    private Duration silence() {
+      return Duration.ofMillis(getFollower().getLastRpcResponseTime().elapsedTimeMs());
     }
 
     @Override

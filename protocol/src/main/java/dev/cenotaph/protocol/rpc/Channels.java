@@ -12,6 +12,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.stub.MetadataUtils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class Channels {
   static final int KEEPALIVE_S = 10;
   static final int WINDOW_BYTES = 4 << 20;
+
+  /**
+   * TCP doubles its wait after each lost attempt, so starting afresh finds a healed peer sooner.
+   */
+  private static final int CONNECT_TIMEOUT_MS = 3000;
 
   private Channels() {}
 
@@ -59,6 +65,7 @@ public final class Channels {
     return NettyChannelBuilder.forAddress(
             target.getHost(), target.getPort(), credentials(caPem, own))
         .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .directExecutor()
         .disableRetry()
         .proxyDetector(any -> null)
