@@ -22,6 +22,7 @@ public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
   private void watch(int node) throws InterruptedException {
     String name = run.stores.node(node).name();
     for (boolean wasReady = true; ; Thread.sleep(POLL_MS)) {
+      long askedUs = run.clock.nowUs();
       boolean ready = operator.ready(name);
       if (ready != wasReady) {
         say.accept(name + (ready ? " serves again" : " does not serve"));
@@ -30,6 +31,11 @@ public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
         } else {
           run.health.begin(node);
         }
+      }
+      if (ready) {
+        run.failures.served(node, askedUs);
+      } else {
+        run.failures.excuse(node);
       }
       wasReady = ready;
     }

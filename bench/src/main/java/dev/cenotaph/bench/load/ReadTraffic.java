@@ -45,7 +45,9 @@ public final class ReadTraffic implements OpenLoop.Sender {
             (done, failure) -> {
               if (run.clock.measured(dueUs) && !run.health.excusedSince(node, dueUs)) {
                 run.meters.reads.add(run.clock.nowUs() - dueUs);
-                run.meters.readFailures.add(failure == null ? 0 : 1);
+                if (failure != null) {
+                  run.failures.count(run.meters.readFailures, node, run.clock.nowUs());
+                }
               }
             });
   }

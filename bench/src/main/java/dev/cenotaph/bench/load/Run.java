@@ -2,6 +2,7 @@ package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.history.Recorder;
+import dev.cenotaph.bench.measure.Failures;
 import dev.cenotaph.bench.measure.Health;
 import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.measure.RunClock;
@@ -30,6 +31,7 @@ public final class Run {
   public final Population population;
   public final RunClock clock = new RunClock();
   public final Health health;
+  public final Failures failures = new Failures();
   public final Meters meters;
   public final Recorder history;
   public final long setUpRows;

@@ -127,7 +127,9 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
               boolean erased = refusedAsErased.remove(id);
               if (!erased && run.clock.measured(dueUs) && !run.health.excusedSince(node, dueUs)) {
                 run.meters.bystanderStallUs.accumulate(run.clock.nowUs() - dueUs);
-                run.meters.bystanderFailures.add(failure == null ? 0 : 1);
+                if (failure != null) {
+                  run.failures.count(run.meters.bystanderFailures, node, run.clock.nowUs());
+                }
               }
             });
   }

@@ -102,7 +102,7 @@ public final class WriteTraffic implements OpenLoop.Sender {
     meters.writesByStore.get(draft.store()).add(waitUs);
     meters.bystanderStallUs.accumulate(waitUs);
     if (!accepted) {
-      meters.bystanderFailures.increment();
+      run.failures.count(meters.bystanderFailures, node, doneUs);
     }
     for (Meters.Window window : meters.windows) {
       if (window.covers(node, dueUs)) {
