@@ -1,16 +1,16 @@
 package dev.cenotaph.authority.replication;
 
+import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
 import io.grpc.Status;
-import java.nio.file.Files;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,11 +89,12 @@ class ReplicationTest {
       for (int i = 0; i < 12; i++) {
         cluster.commit(leader, i + "x".repeat(4 << 20));
       }
-      try (Stream<Path> files = Files.walk(cluster.disk(leader).resolve("raft/fence"))) {
-        assertThat(files.map(file -> file.getFileName().toString()))
-            .as("the first segment is purged")
-            .noneMatch(name -> name.startsWith("log_0-"));
-      }
+      // Files.walk would throw if the leader deleted an old snapshot meanwhile.
+      File group = cluster.disk(leader).resolve("raft/fence").toFile();
+      assertThat(fileTraverser().breadthFirst(group))
+          .as("the first segment is purged")
+          .anyMatch(file -> file.getName().startsWith("log_"))
+          .noneMatch(file -> file.getName().startsWith("log_0-"));
 
       cluster.start(lagging);
       assertThat(cluster.read(lagging)).hasSize(13).isEqualTo(cluster.read(leader));
