@@ -36,6 +36,7 @@ class SimulationTest {
                 "state: lapse found by RECHECK",
                 "state: node is QUARANTINED",
                 "state: node is SUPERSEDED",
+                "state: patrol resumes after a restart",
                 "state: refusal spooled",
                 "state: replay refuses records",
                 "state: start-up floor from a majority",

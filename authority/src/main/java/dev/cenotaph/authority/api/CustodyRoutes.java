@@ -8,13 +8,11 @@ import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Custodian;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.RecheckResult;
 import io.javalin.http.Context;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +26,6 @@ final class CustodyRoutes {
 
   private final Custodian custodian;
   private final AuditLog audit;
-
-  record PurgeRequest(@Nullable String store) {}
 
   /** {@code through} is the last erasure id that the purge covers. */
   record PurgeAsked(String through) {}
@@ -65,11 +61,10 @@ final class CustodyRoutes {
     routes.post("/v1/subjects/{subject}/recheck", this::recheck, Role.OPERATOR);
   }
 
-  private void purge(Context context) throws IOException {
-    Calls.allowParameters(context);
-    byte[] body = Bodies.bytes(context, Bodies.JSON_BYTES);
-    String named = body.length == 0 ? null : Json.parse(body, PurgeRequest.class).store();
-    checkArgument(named == null || StoreSpec.isName(named), "\"store\" must be a store's name");
+  private void purge(Context context) {
+    Calls.allowParameters(context, "store");
+    String named = context.queryParam("store");
+    checkArgument(named == null || StoreSpec.isName(named), "The store must be a store's name");
     String store = Objects.requireNonNullElse(named, "");
     String by = Routes.caller(context).name();
     Calls.await(audit.record(Action.of("purge_requested", by).store(store)));

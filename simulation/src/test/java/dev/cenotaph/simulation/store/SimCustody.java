@@ -14,7 +14,18 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Scans and purges a {@link SimEngine}. A scan takes a few rows at a time, in order of id. */
-record SimCustody(World world, SimEngine engine, StoreDisks disks) implements RowScan, Purger {
+final class SimCustody implements RowScan, Purger {
+  private final World world;
+  private final SimEngine engine;
+  private final StoreDisks disks;
+  private boolean scanned;
+
+  SimCustody(World world, SimEngine engine, StoreDisks disks) {
+    this.world = world;
+    this.engine = engine;
+    this.disks = disks;
+  }
+
   Custody custody() {
     return new Custody(this, this, List::of);
   }
@@ -22,6 +33,10 @@ record SimCustody(World world, SimEngine engine, StoreDisks disks) implements Ro
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
     engine.failIfFlaky();
+    if (!scanned && !cursor.isEmpty()) {
+      world.count("state: patrol resumes after a restart");
+    }
+    scanned = true;
     long after = cursor.isEmpty() ? 0 : Long.parseLong(cursor);
     int size = world.random().nextInt(1, world.chance(0.5) ? 3 : 60);
     var rows =
