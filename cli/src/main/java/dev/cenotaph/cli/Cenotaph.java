@@ -4,6 +4,7 @@ import dev.cenotaph.cli.cluster.AcceptLossCommand;
 import dev.cenotaph.cli.cluster.BackupCommand;
 import dev.cenotaph.cli.cluster.DownCommand;
 import dev.cenotaph.cli.cluster.InitCommand;
+import dev.cenotaph.cli.cluster.RecoverCommand;
 import dev.cenotaph.cli.cluster.RestoreCommand;
 import dev.cenotaph.cli.cluster.ScrubCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StopCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      RecoverCommand.class,
       ScrubCommand.class,
       AcceptLossCommand.class,
       EraseCommand.class,

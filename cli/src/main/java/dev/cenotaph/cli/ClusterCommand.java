@@ -66,7 +66,7 @@ public abstract class ClusterCommand implements Callable<Integer> {
     return new CenotaphClient(cluster, token(cluster));
   }
 
-  private static String token(ClusterFile cluster) {
+  protected static String token(ClusterFile cluster) {
     String token = System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator());
     checkArgument(
         !token.isEmpty(),

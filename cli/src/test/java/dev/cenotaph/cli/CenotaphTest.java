@@ -120,7 +120,7 @@ class CenotaphTest {
   @Test
   void mistakesGetOneLine() throws Exception {
     assertThat(run("start", "nobody-0").expect(2).err()).hasLineCount(1).contains("nobody-0");
-    assertThat(run("backup", "authority-0").expect(2).err()).hasLineCount(1);
+    assertThat(run("accept-loss", "authority-0", "--yes").expect(2).err()).hasLineCount(1);
     assertThat(run("up", "--base-port", "1").expect(2).err()).hasLineCount(1).contains("base port");
     assertThat(run("status", "--erasure", "999999").expect(2).err()).hasLineCount(1);
   }

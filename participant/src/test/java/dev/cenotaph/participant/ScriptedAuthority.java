@@ -7,6 +7,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
@@ -38,6 +39,8 @@ final class ScriptedAuthority implements AuthorityLink {
   boolean auditDown;
   Positions confirmed = Positions.NONE;
   long incarnation;
+  private long era;
+  private long recoveredAt;
   private ObjIntConsumer<BarrierReply> listener;
 
   ScriptedAuthority(FenceLog log) {
@@ -50,6 +53,13 @@ final class ScriptedAuthority implements AuthorityLink {
     log.append(List.of(Fence.newBuilder().setSubject(subject).setGeneration(generation).build()));
     Arrays.fill(applied, log.position());
     return log.position();
+  }
+
+  /** Keeps the fences and the running incarnation, and forgets every confirmation. */
+  void recover() {
+    era++;
+    recoveredAt = log.position();
+    confirmed = Positions.NONE;
   }
 
   @Override
@@ -68,7 +78,7 @@ final class ScriptedAuthority implements AuthorityLink {
     BarrierReply reply =
         BarrierReply.newBuilder()
             .setRound(request.getRound())
-            .setStanding(standing(request.getFrom().getNumber()))
+            .setStanding(standing(request.getFrom()))
             .setApplied(applied[member])
             .addAllFences(log.read(request.getPosition() + 1, through))
             .setThrough(log.headAt(through))
@@ -85,7 +95,9 @@ final class ScriptedAuthority implements AuthorityLink {
     return completedFuture(
         StartReply.newBuilder()
             .setStanding(Standing.CURRENT)
-            .setIncarnation(++incarnation)
+            .setIncarnation(request.getReplaces() < 0 ? incarnation : ++incarnation)
+            .setEra(era)
+            .setRegisteredAt(recoveredAt)
             .setConfirmed(confirmed.toMessage())
             .setHead(log.head())
             .build());
@@ -93,9 +105,12 @@ final class ScriptedAuthority implements AuthorityLink {
 
   @Override
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
+    if (standing(receipt.getFrom()) == Standing.RECOVERED) {
+      return completedFuture(ReceiptReply.newBuilder().setStanding(Standing.RECOVERED).build());
+    }
     confirmed = confirmed.plus(Positions.from(receipt.getVerified()));
     reports.addAll(receipt.getReportsList());
-    Standing standing = standing(receipt.getFrom().getNumber());
+    Standing standing = standing(receipt.getFrom());
     return completedFuture(ReceiptReply.newBuilder().setStanding(standing).build());
   }
 
@@ -113,7 +128,10 @@ final class ScriptedAuthority implements AuthorityLink {
     return completedFuture(RecordReply.getDefaultInstance());
   }
 
-  private Standing standing(long number) {
-    return number < incarnation ? Standing.SUPERSEDED : Standing.CURRENT;
+  private Standing standing(Incarnation from) {
+    if (from.getEra() < era) {
+      return Standing.RECOVERED;
+    }
+    return from.getNumber() < incarnation ? Standing.SUPERSEDED : Standing.CURRENT;
   }
 }

@@ -92,6 +92,13 @@ final class Hosts implements AutoCloseable {
 
   /** Runs the command as a process, and returns all that it printed. */
   String run(int exitCode, Path dir, String... arguments) throws IOException {
+    return command(Map.of(), exitCode, dir, arguments);
+  }
+
+  /** Like {@link #run}, for any cluster, and with more in the environment. */
+  static String command(
+      Map<String, String> environment, int exitCode, Path dir, String... arguments)
+      throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -99,7 +106,9 @@ final class Hosts implements AutoCloseable {
     command.add(Cenotaph.class.getName());
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", dir.toString()));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.onExit().join().exitValue()).as(output).isEqualTo(exitCode);
     return output;

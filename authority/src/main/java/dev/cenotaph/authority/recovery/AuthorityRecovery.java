@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,8 +94,9 @@ public final class AuthorityRecovery implements Closeable {
     long number = Math.max(highest, System.currentTimeMillis() * NUMBERS_PER_MS) + LEAP;
 
     long kept = state.length();
+    registerForgotten(state, images.all());
     Chain longest = mergeFences(state, copies);
-    restoreRegistry(state, survey, Recover.newBuilder().setRevision(number));
+    beginEra(state, survey, Recover.newBuilder().setRevision(number));
     Report report =
         new Report(
             state.name(),
@@ -124,7 +126,7 @@ public final class AuthorityRecovery implements Closeable {
    * Lets the node, once started, and the surveyed ones through their gates without a word from the
    * lost. None has taken part in anything since the new state began, so none has forgotten any.
    */
-  public void admit() throws InterruptedException {
+  public void admit() {
     Prepared ready = prepared();
     witnesses.admit(config.name(), witnesses.awaitOwnBoot(), ready.position);
     ready.survey.members().forEach((name, boot) -> witnesses.admit(name, boot, ready.position));
@@ -167,15 +169,25 @@ public final class AuthorityRecovery implements Closeable {
     return longest;
   }
 
-  /** A store that the state never heard of becomes pending for every erasure still open in it. */
-  private void restoreRegistry(Image state, Witnesses.Survey survey, Recover.Builder recover) {
-    Set<String> registered = Maps.uniqueIndex(state.view().stores(), StoreStatus::name).keySet();
+  /** Before any fence is added: an erasure that precedes every store would be complete at once. */
+  private void registerForgotten(Image state, List<Image> images) {
+    Map<String, Integer> shards = new LinkedHashMap<>();
+    config.cluster().stores().forEach(store -> shards.put(store.name(), store.shards()));
+    images.stream()
+        .flatMap(image -> image.view().stores().stream())
+        .filter(store -> store.retired() == null)
+        .forEach(store -> shards.putIfAbsent(store.name(), store.nodes().size()));
+    state.view().stores().forEach(store -> shards.remove(store.name()));
+    shards.forEach(
+        (store, count) ->
+            state.apply(
+                Change.newBuilder()
+                    .setBy(order.by)
+                    .setRegister(Register.newBuilder().setStore(store).setShards(count))));
+  }
+
+  private void beginEra(Image state, Witnesses.Survey survey, Recover.Builder recover) {
     for (StoreSpec store : config.cluster().stores()) {
-      if (!registered.contains(store.name())) {
-        Register.Builder register =
-            Register.newBuilder().setStore(store.name()).setShards(store.shards());
-        state.apply(Change.newBuilder().setBy(order.by).setRegister(register));
-      }
       if (store.lease() != null) {
         int leaseMs = Math.toIntExact(store.lease().length().toMillis());
         config.cluster().nodesOf(store.name()).forEach(n -> recover.putLeasesMs(n.name(), leaseMs));

@@ -44,7 +44,7 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
   @Override
   public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
     Callers.requireAuthority(config.cluster());
-    require(replication.started(), Status.UNAVAILABLE, "It is loading its state");
+    require(replication.started(), Status.ABORTED, "It is loading its state");
     reply.onNext(
         SurveyReply.newBuilder().setBootId(bootId).setWaiting(replication.waiting()).build());
     reply.onCompleted();

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.recovery.wire.AdmitRequest;
 import dev.cenotaph.authority.recovery.wire.Chunk;
 import dev.cenotaph.authority.recovery.wire.FetchRequest;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The cluster's other nodes, as a recovery asks them under its own node's identity.
@@ -37,8 +37,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class Witnesses implements Closeable {
   static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Duration START_UP = Duration.ofMinutes(10);
-  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration START_UP = Duration.ofMinutes(3);
+  private static final Duration POLL = Duration.ofMillis(250);
 
   /** The boot id of each other authority node that answers, and each store node's copy. */
   record Survey(SortedMap<String, Long> members, List<StoreCopy> stores) {
@@ -60,8 +60,22 @@ final class Witnesses implements Closeable {
     this.lost = lost;
   }
 
-  /** Refuses unless exactly the nodes that were not named lost answer. */
+  /** Refuses unless exactly the nodes that were not named lost answer. Some may be starting. */
   Survey survey() {
+    long startedAt = System.nanoTime();
+    while (true) {
+      try {
+        return surveyOnce();
+      } catch (RecoveryRefusedException e) {
+        if (System.nanoTime() - startedAt > PATIENCE.toNanos()) {
+          throw e;
+        }
+        pause();
+      }
+    }
+  }
+
+  private Survey surveyOnce() {
     Survey survey = new Survey(new TreeMap<>(), new ArrayList<>());
     List<String> problems = new ArrayList<>();
     for (NodeSpec node : config.cluster().nodes()) {
@@ -83,7 +97,9 @@ final class Witnesses implements Closeable {
           problems.add(name + " is named with --lost, but it answers");
         }
       } catch (StatusRuntimeException e) {
-        if (!lost.contains(name)) {
+        if (e.getStatus().getCode() == Status.Code.ABORTED) {
+          problems.add(name + " is still loading its state; try again");
+        } else if (!lost.contains(name)) {
           problems.add(
               "%s does not answer (%s); start it, or name it with --lost if it is gone for good"
                   .formatted(name, e.getMessage()));
@@ -111,20 +127,23 @@ final class Witnesses implements Closeable {
   }
 
   /** The boot id of the recovery's own node, which has just been started. */
-  long awaitOwnBoot() throws InterruptedException {
+  long awaitOwnBoot() {
     long startedAt = System.nanoTime();
     while (true) {
       try {
         return stub(config.name()).survey(SurveyRequest.getDefaultInstance()).getBootId();
       } catch (StatusRuntimeException e) {
-        if (e.getStatus().getCode() != Status.Code.UNAVAILABLE
-            || System.nanoTime() - startedAt > START_UP.toNanos()) {
+        if (System.nanoTime() - startedAt > START_UP.toNanos()) {
           throw e;
         }
-        channel(config.name()).resetConnectBackoff();
-        TimeUnit.NANOSECONDS.sleep(POLL.toNanos());
+        pause();
       }
     }
+  }
+
+  private void pause() {
+    channels.values().forEach(ManagedChannel::resetConnectBackoff);
+    Uninterruptibles.sleepUninterruptibly(POLL);
   }
 
   void admit(String member, long bootId, LogPosition floor) {

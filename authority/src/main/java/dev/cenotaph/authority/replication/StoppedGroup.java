@@ -68,10 +68,15 @@ public final class StoppedGroup {
 
   /**
    * Makes a machine's state the group's, in one atomic step, as a snapshot beyond the log's end.
-   * Ratis drops the log at the next start, and sends the snapshot to every member that is behind.
+   * Ratis sends it to every member that is behind. The log must go, or the member would stand for
+   * election on its last entry and, lacking its own floor, never win.
    */
   public void seed(Machine machine, LogPosition position) throws IOException {
     new Snapshots(folder).replace(machine, position);
+    for (LogSegmentPath segment : segments()) {
+      Files.delete(segment.getPath());
+      DurableFiles.sync(segment.getPath().resolveSibling(""));
+    }
   }
 
   private List<LogSegmentPath> segments() throws IOException {

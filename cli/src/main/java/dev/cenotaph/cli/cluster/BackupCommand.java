@@ -6,8 +6,8 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "backup",
-    description = "Back up a running store node.",
-    footer = "  cenotaph backup ledger-0 --dir run")
+    description = "Back up a running store node, or the authority through one of its nodes.",
+    footer = {"  cenotaph backup ledger-0 --dir run", "  cenotaph backup authority-0 --dir run"})
 public final class BackupCommand extends NodeCommand {
   @Override
   protected void run() throws IOException {

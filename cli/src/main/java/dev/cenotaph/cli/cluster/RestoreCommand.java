@@ -1,34 +1,46 @@
 package dev.cenotaph.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.cli.remote.Failure;
-import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "restore",
     description = {
       "Put a stopped store node's newest backup in place of its data.",
-      "When it starts, it rolls forward from the log and sweeps every erasure since the backup before it serves."
+      "When it starts, it rolls forward from the log and sweeps every erasure since the backup before it serves.",
+      "On an authority node, this is \"recover\" with a backup as one more source."
     },
     footer = {
       "  cenotaph stop ledger-0 --dir run",
       "  cenotaph restore ledger-0 --dir run",
-      "  cenotaph start ledger-0 --dir run"
+      "  cenotaph start ledger-0 --dir run",
+      "  cenotaph restore authority-0 --from authority.zip --dir run"
     })
-public final class RestoreCommand extends NodeCommand {
+public final class RestoreCommand extends RecoverCommand {
+  @Option(names = "--from", paramLabel = "FILE", description = "A backup of the authority.")
+  @Nullable Path from;
+
   @Override
   protected void run() throws IOException {
-    new HttpApi(clusterFile(), "").storeNode(node);
-    LocalCluster cluster = localCluster();
-    if (cluster.node(node).isRunning()) {
-      throw new Failure(
-          Failure.Kind.REFUSED, node + " is running; \"cenotaph stop " + node + "\" stops it");
+    if (clusterFile().map().node(node).store() == null) {
+      checkArgument(from != null, "Name the authority's backup with --from FILE");
+      recover(from);
+      return;
     }
+    checkArgument(
+        from == null && options.lost.isEmpty() && options.overruled.isEmpty(),
+        "--from, --lost and --overrule are for an authority node");
+    LocalCluster cluster = withNodeStopped();
     BackupInfo backup;
     try {
       backup = Restore.newest(cluster.layout().config(node));

@@ -120,7 +120,7 @@ public final class HttpApi {
   }
 
   public JsonNode backup(String node) throws IOException {
-    return json(send(storeNode(node), "POST", "/v1/backup", NO_TIMEOUT));
+    return json(send(cluster.node(node), "POST", "/v1/backup", NO_TIMEOUT));
   }
 
   public JsonNode scrub(String node) throws IOException {

@@ -35,7 +35,7 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     checkArgument(request.getAfter() >= 0, "The position is out of range");
     Participant participant = current.get();
     if (participant == null) {
-      throw Status.UNAVAILABLE.withDescription("It is loading its fences").asRuntimeException();
+      throw Status.ABORTED.withDescription("It is loading its fences").asRuntimeException();
     }
     long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
     reply.onNext(participant.fenceCopy(request.getAfter(), limit));

@@ -1,0 +1,75 @@
+package dev.cenotaph.cli.cluster;
+
+import dev.cenotaph.authority.recovery.AuthorityRecovery;
+import dev.cenotaph.authority.recovery.RecoveryRefusedException;
+import dev.cenotaph.authority.recovery.Report;
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "recover",
+    description = {
+      "Rebuild an authority that has lost its majority, on one of its nodes, and start that node.",
+      "Stop that node first, and restart the other authority nodes. Every store node must answer, since its copy of the fence log is checked."
+    },
+    footer = {
+      "  cenotaph recover authority-0 --dir run",
+      "  cenotaph recover authority-0 --lost authority-2,ledger-1 --dir run"
+    })
+public class RecoverCommand extends NodeCommand {
+  @Mixin RecoveryOptions options = new RecoveryOptions();
+
+  @Override
+  protected void run() throws IOException {
+    recover(null);
+  }
+
+  final LocalCluster withNodeStopped() throws IOException {
+    LocalCluster cluster = localCluster();
+    if (cluster.node(node).isRunning()) {
+      throw new Failure(
+          Failure.Kind.REFUSED, node + " is running; \"cenotaph stop " + node + "\" stops it");
+    }
+    return cluster;
+  }
+
+  final void recover(@Nullable Path backup) throws IOException {
+    LocalCluster cluster = withNodeStopped();
+    NodeConfig config = cluster.layout().config(node);
+    var order =
+        new AuthorityRecovery.Order(operator(config), backup, options.lost, options.overruled);
+    try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
+      Report report = recovery.prepare();
+      remarks().println(report.summary());
+      if (!options.yes) {
+        confirm("Replace the authority's state with this?");
+      }
+      recovery.commit();
+      remarks().println("The state is on " + node + "'s disk. Starting it.");
+      cluster.node(node).start();
+      recovery.admit();
+      cluster.awaitReady(node);
+      print(report, "Recovered. The other nodes, stores included, rejoin by themselves.");
+    } catch (RecoveryRefusedException e) {
+      throw new Failure(Failure.Kind.REFUSED, e.getMessage());
+    }
+  }
+
+  /** The name for the audit log. No node that could check the token is serving. */
+  private String operator(NodeConfig config) {
+    return new Grants(config.grants())
+        .authenticate("Bearer " + token(clusterFile()))
+        .filter(grant -> grant.role() == Role.OPERATOR)
+        .map(Grant::name)
+        .orElseThrow(() -> new Failure(Failure.Kind.REFUSED, "This needs an operator's token"));
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cenotaph.cli.cluster;
+
+import java.util.SortedSet;
+import java.util.TreeSet;
+import picocli.CommandLine.Option;
+
+/** What an operator may tell a recovery or a restore of the authority. */
+final class RecoveryOptions {
+  @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "NODE",
+      description = "A store or authority node that is gone for good. This is audited.")
+  SortedSet<String> lost = new TreeSet<>();
+
+  @Option(
+      names = "--overrule",
+      split = ",",
+      paramLabel = "NODE",
+      description =
+          "A node, or \"backup\", whose fence log disagrees and is not to be followed. Subjects that only it erased are erased anew. This is audited.")
+  SortedSet<String> overruled = new TreeSet<>();
+
+  @Option(names = "--yes", description = "Do not ask before the authority's state is replaced.")
+  boolean yes;
+}

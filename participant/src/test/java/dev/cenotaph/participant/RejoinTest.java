@@ -1,0 +1,44 @@
+package dev.cenotaph.participant;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.Positions;
+import org.junit.jupiter.api.Test;
+
+/** A node that keeps running while the authority is recovered. */
+class RejoinTest extends Scenario {
+  @Test
+  void confirmsAgainWhatTheAuthorityForgot() {
+    authority.fence("gone");
+    pass(1000);
+    authority.recover();
+    authority.fence("next");
+    pass(2000);
+
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, 2));
+    assertThat(authority.incarnation).isEqualTo(1);
+    assertThat(write(new Row("live", 1)).admitted).hasSize(1);
+  }
+
+  @Test
+  void servesNothingUntilItHasSweptWhatItMayHaveConfirmed() {
+    write(new Row("gone", 1));
+    sweeperSkips.add("gone");
+    authority.fence("gone");
+    pass(1000);
+    assertThat(node.condition()).isEqualTo(Condition.SERVING);
+
+    authority.recover();
+    var read = node.gate().read(filter -> completedFuture(0));
+    pass(1000);
+    assertThat(node.condition()).isEqualTo(Condition.QUARANTINED);
+    assertThat(read).isNotDone();
+
+    sweeperSkips.clear();
+    pass(10_000);
+    assertThat(node.condition()).isEqualTo(Condition.SERVING);
+    assertThat(rows).isEmpty();
+    assertThat(read).isCompleted();
+  }
+}

@@ -1,0 +1,237 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.path;
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import dev.cenotaph.authority.recovery.AuthorityRecovery;
+import dev.cenotaph.protocol.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recovery, back-up and restore of the authority, with the operator's commands. */
+class AuthorityRecoveryTest {
+  private static final List<String> AUTHORITY =
+      List.of("authority-0", "authority-1", "authority-2");
+  private static final String LEDGER = "ledger-0";
+  private static final String COPY = "copy-0";
+  private static final int REFUSED = 4;
+
+  @TempDir Path dir;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = TestCluster.up(dir, TestCluster.ledgerAndCopy());
+    for (String subject : List.of("ann", "bo", "cy")) {
+      cluster.put(LEDGER, subject, 1, "row").expect(200);
+      cluster.awaitCount(COPY, subject, 1);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void oneDeadAndOneRestartedServeAgainAndTheDeadOneCanReturn() throws IOException {
+    cluster.awaitComplete(cluster.erase("ann"));
+    cluster.put(LEDGER, "ann", 1, "late").expect(409);
+    cluster.node("authority-2").kill();
+    cluster.processes.stop("authority-0");
+    assertThat(run(REFUSED, "recover", "authority-0", "--lost", "ledger-0"))
+        .contains("authority-2 does not answer", "authority-1 may still take part in Raft")
+        .contains("ledger-0 is named with --lost, but it answers");
+
+    restartToGate("authority-1");
+    run(0, "recover", "authority-0", "--lost", "authority-2");
+    assertThat(recoveries()).singleElement().satisfies(e -> has(e, "lost", "authority-2"));
+    has(cluster.audit("ann", "erasure_requested").get(0), "by", "operator");
+    assertThat(cluster.audit("ann", "write_refused")).hasSize(1);
+    cluster.awaitComplete(cluster.erase("bo"));
+
+    cluster.restart("authority-2");
+    cluster.node("authority-1").kill();
+    cluster.awaitComplete(cluster.erase("cy"));
+    assertErased("ann", "bo", "cy");
+    assertThat(recoveries()).hasSize(1);
+  }
+
+  @Test
+  void anOldBackupGainsAllThatTheStoresSawAndOldDataStaysHidden() throws IOException {
+    Path oldData = cluster.copyDisk(LEDGER);
+    cluster.awaitComplete(cluster.erase("ann"));
+    String backup = backup();
+    String forgotten = cluster.erase("bo");
+    cluster.awaitComplete(forgotten);
+    cluster.awaitComplete(cluster.erase("cy"));
+    cluster.operate("POST", path("cy") + "/reopen", Map.of()).expect(200);
+    cluster.put(LEDGER, "cy", 3, "new").expect(200);
+    wipeAuthority();
+    cluster.swapDisk(LEDGER, oldData);
+
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
+        .contains("ledger-0 does not answer");
+    cluster.node(LEDGER).start();
+    awaitListening(LEDGER);
+    Path cut = dir.resolve("cut.zip");
+    byte[] whole = Files.readAllBytes(Path.of(backup));
+    Files.write(cut, Arrays.copyOf(whole, whole.length / 2));
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", cut.toString()))
+        .contains("the state of backup cannot be read");
+    run(0, "restore", "authority-0", "--from", backup);
+
+    assertThat(cluster.firstCount(LEDGER, "bo")).isZero();
+    cluster.awaitComplete(forgotten);
+    assertErased("ann", "bo");
+    cluster.awaitCount(LEDGER, "cy", 1);
+    cluster.awaitCount(COPY, "cy", 1);
+    cluster.put(LEDGER, "cy", 1, "stale").expect(409);
+    has(cluster.audit("ann", "erasure_requested").get(0), "by", "operator");
+    has(cluster.audit("bo", "erasure_requested").get(0), "by", "(unknown: recovered)");
+    JsonNode event = Iterables.getOnlyElement(recoveries());
+    has(event, "by", "operator");
+    has(event, "state_from", "backup");
+    has(event, "fences_recovered", "3");
+    assertThat(event.get("gap").asText()).contains("any event that backup did not hold");
+  }
+
+  @Test
+  void storesNoticeOldDisksAndRejoinWithoutARestart() throws IOException {
+    rollBackTheDisksAfterErasing("ann");
+    long pid = cluster.node(LEDGER).pid().orElseThrow();
+    assertThat(cluster.put(LEDGER, "bo", 1, "more").status()).isEqualTo(503);
+
+    bringToGates();
+    run(0, "recover", "authority-0");
+    cluster.awaitComplete("1");
+    assertErased("ann");
+    cluster.put(LEDGER, "bo", 1, "more").expect(200);
+    assertThat(cluster.node(LEDGER).pid()).hasValue(pid);
+  }
+
+  @Test
+  void aForkIsRefusedAndOnceOverruledLosesNoTombstone() throws IOException {
+    cluster.awaitComplete(cluster.erase("cy"));
+    String backup = backup();
+    rollBackTheDisksAfterErasing("ann");
+    assertThat(cluster.erase("bo")).isEqualTo("2");
+
+    bringToGates();
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
+        .contains("authority-0", LEDGER, COPY, "disagree from entry 2");
+    run(0, "restore", "authority-0", "--from", backup, "--overrule", String.join(",", AUTHORITY));
+    has(cluster.awaitComplete("2"), "subject", "ann");
+    has(cluster.awaitComplete("3"), "subject", "bo");
+    assertErased("ann", "bo", "cy");
+    has(recoveries().get(0), "overruled", String.join(",", AUTHORITY));
+  }
+
+  @Test
+  void aRecoveryThatIsCutShortCanBeRunAgainAndALostStoreStaysPending() throws Exception {
+    String id = cluster.erase("ann");
+    cluster.awaitComplete(id);
+    cluster.node(COPY).kill();
+    wipeAuthority();
+    var order =
+        new AuthorityRecovery.Order("first", null, new TreeSet<>(List.of(COPY)), new TreeSet<>());
+    try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
+      recovery.prepare();
+      recovery.commit();
+    }
+
+    run(0, "recover", "authority-0", "--lost", COPY);
+    assertThat(recoveries()).hasSize(2).allSatisfy(event -> has(event, "lost", COPY));
+    soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"copy\"]"::equals);
+    cluster.restart(COPY);
+    cluster.awaitComplete(id);
+    assertErased("ann");
+  }
+
+  /** Copies the disks by hand, erases, and puts the copies back. */
+  private void rollBackTheDisksAfterErasing(String subject) throws IOException {
+    List<Path> disks = new ArrayList<>();
+    for (String node : AUTHORITY) {
+      disks.add(cluster.copyDisk(node));
+    }
+    cluster.awaitComplete(cluster.erase(subject));
+    for (String node : AUTHORITY) {
+      cluster.swapDisk(node, disks.remove(0));
+    }
+    cluster.processes.startAll();
+    for (String store : List.of(LEDGER, COPY)) {
+      soon().until(() -> status(store).contains("diverged"));
+    }
+  }
+
+  private void wipeAuthority() throws IOException {
+    for (String node : AUTHORITY) {
+      cluster.wipe(node);
+    }
+    bringToGates();
+  }
+
+  private void bringToGates() throws IOException {
+    AUTHORITY.forEach(node -> cluster.node(node).kill());
+    restartToGate("authority-1");
+    restartToGate("authority-2");
+  }
+
+  private void restartToGate(String node) throws IOException {
+    cluster.processes.stop(node);
+    cluster.node(node).start();
+    awaitListening(node);
+  }
+
+  private void awaitListening(String node) {
+    soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() != 0);
+  }
+
+  private String status(String store) {
+    return cluster.send(store, cluster.tokens.operator(), "GET", "/v1/status", "").body();
+  }
+
+  private void assertErased(String... subjects) {
+    for (String subject : subjects) {
+      assertThat(cluster.firstCount(LEDGER, subject)).isZero();
+      assertThat(cluster.firstCount(COPY, subject)).isZero();
+      cluster.put(LEDGER, subject, 1, "late").expect(409);
+    }
+  }
+
+  private List<JsonNode> recoveries() {
+    return cluster.look("/v1/audit").items().stream()
+        .filter(event -> event.get("type").asText().equals("authority_recovered"))
+        .toList();
+  }
+
+  private String backup() throws IOException {
+    return Json.MAPPER
+        .readTree(Hosts.command(Map.of(), 0, dir, "backup", "authority-1", "--json"))
+        .get("path")
+        .asText();
+  }
+
+  private String run(int exitCode, String... arguments) throws IOException {
+    List<String> confirmed = new ArrayList<>(List.of(arguments));
+    confirmed.add("--yes");
+    return Hosts.command(Map.of(), exitCode, dir, confirmed.toArray(String[]::new));
+  }
+
+  private static void has(JsonNode object, String field, String value) {
+    assertThat(object.path(field).asText()).as(object.toString()).isEqualTo(value);
+  }
+}
