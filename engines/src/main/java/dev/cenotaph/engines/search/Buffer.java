@@ -24,6 +24,7 @@ final class Buffer {
   final FieldBuffer text = new FieldBuffer();
   final Key subjects = new Key();
   final Key ids = new Key();
+  private final ShortWords shortWords = new ShortWords(text);
   private final FixedBitSet live = new FixedBitSet(MAX_DOCUMENTS);
   private long[] generations = {};
   private long[] offsets = {};
@@ -56,8 +57,8 @@ final class Buffer {
 
   void add(Change.Put put, Words words) throws IOException {
     ByteString value = put.value().load();
-    words.split(value, text::add);
-    text.endDocument();
+    words.split(value, shortWords::add);
+    shortWords.endDocument();
     textBytes += value.size();
     int doc = size++;
     subjects.add(new BytesRef(put.subject()), doc);

@@ -19,11 +19,24 @@ final class FieldBuffer {
 
   /** Adds a term to the document in progress, and returns its number. */
   int add(BytesRef term) {
-    int added = terms.add(term);
-    int number = added < 0 ? -added - 1 : added;
-    tokens = ArrayUtil.grow(tokens, tokenCount + 1);
-    tokens[tokenCount++] = number;
+    int number = numberOf(term);
+    setToken(reserveToken(), number);
     return number;
+  }
+
+  /** Gives a new term the next number. */
+  int numberOf(BytesRef term) {
+    int added = terms.add(term);
+    return added < 0 ? -added - 1 : added;
+  }
+
+  int reserveToken() {
+    tokens = ArrayUtil.grow(tokens, tokenCount + 1);
+    return tokenCount++;
+  }
+
+  void setToken(int token, int termNumber) {
+    tokens[token] = termNumber;
   }
 
   void endDocument() {
