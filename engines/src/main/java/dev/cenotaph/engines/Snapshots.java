@@ -1,6 +1,5 @@
 package dev.cenotaph.engines;
 
-import dev.cenotaph.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -19,7 +18,7 @@ public final class Snapshots {
     try {
       Files.createLink(shared, file);
     } catch (FileSystemException cannotLink) {
-      DurableFiles.sync(Files.copy(file, shared));
+      TrickleFile.copy(file, shared);
     }
   }
 }

@@ -1,9 +1,8 @@
 package dev.cenotaph.engines.appendlog;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -124,9 +123,8 @@ final class DiskIndex implements Index, Closeable {
       addChecksum(out, (int) starts.get(bucket), filledTo[bucket]);
     }
     out.putInt(FileHeader.BYTES, SharedFile.checksum(out, Head.SIZES_AT, head.bytes()));
-    try (SharedFile file = SharedFile.open(path, CREATE_NEW, WRITE)) {
-      file.write(0, out.clear());
-      file.channel().force(false);
+    try (TrickleFile file = new TrickleFile(path)) {
+      file.write(out.array());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.appendlog;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.TrickleFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -82,6 +83,7 @@ final class LogPurger {
 
   /** Returns the ordinals of the records that it left out. */
   private BitSet copyKept(Segment source, Segment copy) throws IOException {
+    int syncedBytes = Place.position(copy.end());
     BitSet dropped = new BitSet();
     Records records = source.records(Records.DENSE_BYTES);
     for (long at = Place.FIRST; at < source.end(); at = Place.after(at, records.length())) {
@@ -95,6 +97,10 @@ final class LogPurger {
       }
       if (unwritten.remaining() < Records.MAX_BYTES || Place.ordinal(at) % RECORDS_PER_REST == 0) {
         copy.write(unwritten);
+        if (Place.position(copy.end()) - syncedBytes >= TrickleFile.SYNC_BYTES) {
+          copy.sync();
+          syncedBytes = Place.position(copy.end());
+        }
         purge.throttle().rest();
       }
     }

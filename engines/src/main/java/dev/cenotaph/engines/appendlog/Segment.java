@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Snapshots;
+import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -226,7 +226,7 @@ final class Segment implements Closeable {
 
   /** The copy may run past the end that its manifest gives; opening it cuts that off. */
   void copyInto(Path other) throws IOException {
-    DurableFiles.sync(Files.copy(file.path(), other.resolve(name.records())));
+    TrickleFile.copy(file.path(), other.resolve(name.records()));
   }
 
   /** Closes the segment and deletes its files. */

@@ -8,6 +8,7 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,6 +38,8 @@ final class Segments implements Closeable {
   private final int maxRows;
   private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
   private final ByteBuffer unwritten = ByteBuffer.allocateDirect(2 * Records.MAX_BYTES);
+  private final AtomicBoolean syncing = new AtomicBoolean();
+  private long unsyncedBytes;
   private final Lock writer = new ReentrantLock();
   private final ReadWriteLock readers = new ReentrantReadWriteLock();
 
@@ -109,7 +113,22 @@ final class Segments implements Closeable {
 
   void publish() throws IOException {
     if (unwritten.position() > 0) {
+      unsyncedBytes += unwritten.position();
       last().write(unwritten);
+      trickle();
+    }
+  }
+
+  /** Leaves a flush little to sync; see {@link TrickleFile}. A failure halts the process. */
+  private void trickle() {
+    if (unsyncedBytes >= TrickleFile.SYNC_BYTES && syncing.compareAndSet(false, true)) {
+      unsyncedBytes = 0;
+      Segment growing = last();
+      sealer.execute(
+          () -> {
+            Io.run(growing::sync);
+            syncing.set(false);
+          });
     }
   }
 

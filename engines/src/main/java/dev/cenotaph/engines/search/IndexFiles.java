@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.search;
 
+import dev.cenotaph.engines.TrickleFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -7,9 +8,13 @@ import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FileSwitchDirectory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /** How the segments are stored, read and merged. */
 final class IndexFiles {
@@ -28,19 +33,30 @@ final class IndexFiles {
   private static final int DELETED_PERCENT = 50;
 
   /**
-   * Postings, positions and doc values: large, and read in order. If they were mapped, merges would
-   * draw them all into the process's resident memory.
+   * Terms, postings, positions and doc values are large. If they were mapped, merges would draw
+   * them all into the process's resident memory.
    */
-  private static final Set<String> UNMAPPED = Set.of("doc", "pos", "dvd");
+  private static final Set<String> UNMAPPED = Set.of("tim", "doc", "pos", "dvd");
+
+  private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
   private IndexFiles() {}
 
   static Directory open(Path folder) throws IOException {
-    return new NRTCachingDirectory(
+    Directory files =
         new FileSwitchDirectory(
-            UNMAPPED, new NIOFSDirectory(folder), new MMapDirectory(folder), true),
-        SMALL_SEGMENT_MIB,
-        SMALL_SEGMENTS_TOTAL_MIB);
+            UNMAPPED, new NIOFSDirectory(folder), new MMapDirectory(folder), true);
+    Directory trickling =
+        new FilterDirectory(files) {
+          @Override
+          public IndexOutput createOutput(String name, IOContext context) throws IOException {
+            return context.context == IOContext.Context.MERGE
+                ? new OutputStreamIndexOutput(
+                    name, name, new TrickleFile(folder.resolve(name)), WRITE_BUFFER_BYTES)
+                : super.createOutput(name, context);
+          }
+        };
+    return new NRTCachingDirectory(trickling, SMALL_SEGMENT_MIB, SMALL_SEGMENTS_TOTAL_MIB);
   }
 
   static MergePolicy mergePolicy() {
