@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-proof</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-launcher</artifactId>
       <version>${project.version}</version>
     </dependency>

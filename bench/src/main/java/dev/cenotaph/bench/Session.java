@@ -17,6 +17,7 @@ import dev.cenotaph.bench.load.FinalScan;
 import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Preloader;
 import dev.cenotaph.bench.load.Probes;
+import dev.cenotaph.bench.load.Proofs;
 import dev.cenotaph.bench.load.ReadTraffic;
 import dev.cenotaph.bench.load.ReplicaWatch;
 import dev.cenotaph.bench.load.Run;
@@ -165,6 +166,9 @@ final class Session {
     new FinalLookups(run, clients, probes, operator).lookUp();
     progress.phase("reading the audit log");
     audit.read();
+    progress.phase("verifying certificates and the audit export");
+    new Proofs(run, operator, progress::say)
+        .collect(erasures.all(), audit.clientEvents() + audit.replayEvents());
     report.put("jobs_done", run.meters.jobsDone.sum());
     report.put("jobs_left", scan.jobs());
     report.put("refused_writes", run.meters.refused.sum());

@@ -10,12 +10,14 @@ import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.cli.remote.ProofCalls;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -138,6 +140,21 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public void audit(String subject, Consumer<JsonNode> events) throws IOException {
       http.audit(subject, events);
+    }
+
+    @Override
+    public String publicKey() throws IOException {
+      return new ProofCalls(http).publicKey();
+    }
+
+    @Override
+    public byte[] firstCertificate(String subject) throws IOException {
+      return new ProofCalls(http).certificate(http.erasuresOf(subject).get(0));
+    }
+
+    @Override
+    public InputStream auditExport() {
+      return new ProofCalls(http).auditExport();
     }
 
     @Override

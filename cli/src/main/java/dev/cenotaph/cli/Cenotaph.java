@@ -16,6 +16,12 @@ import dev.cenotaph.cli.operator.EraseCommand;
 import dev.cenotaph.cli.operator.ExportCommand;
 import dev.cenotaph.cli.operator.ReopenCommand;
 import dev.cenotaph.cli.operator.StatusCommand;
+import dev.cenotaph.cli.proof.AuditExportCommand;
+import dev.cenotaph.cli.proof.CertificateCommand;
+import dev.cenotaph.cli.proof.CheckpointCommand;
+import dev.cenotaph.cli.proof.PublicKeyCommand;
+import dev.cenotaph.cli.proof.RotateKeyCommand;
+import dev.cenotaph.cli.proof.VerifyCommand;
 import dev.cenotaph.cli.remote.Failure;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,6 +53,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExportCommand.class,
       AuditCommand.class,
       ReopenCommand.class,
+      CertificateCommand.class,
+      VerifyCommand.class,
+      PublicKeyCommand.class,
+      RotateKeyCommand.class,
+      AuditExportCommand.class,
+      CheckpointCommand.class,
       BenchCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -85,14 +85,19 @@ public final class CertificatePage {
           "td",
           entry.getKey(),
           store.path("rows_removed").asText(),
-          verified.isObject() ? verified.path("at").asText() : "NOT CONFIRMED (retired)",
+          time(verified.path("at"), "NOT CONFIRMED"),
           verified.isObject()
               ? verified.path("node").asText() + ", " + verified.path("incarnation")
               : "",
-          store.path("purged_at").asText("not yet"),
-          store.path("last_clean_patrol_at").asText("none yet"));
+          time(store.path("purged_at"), "not yet"),
+          time(store.path("last_clean_patrol_at"), "none yet"));
     }
     html.append("</tbody></table>\n");
+  }
+
+  /** On two lines, so that three columns of times fit across a page. */
+  private static String time(JsonNode time, String absent) {
+    return time.isTextual() ? time.asText().replace('T', '\n') : absent;
   }
 
   /** Takes pairs of a label and a member's name. */

@@ -55,6 +55,7 @@ public final class Checker {
       Timeline timeline = new Timeline(ofSubject);
       new ErasureRules(setting, timeline).check(ofSubject);
       new RefusalRules(setting, timeline).check(ofSubject);
+      new ProofRules(setting, timeline).check(ofSubject);
       new RowRules(setting, timeline).check(ofSubject);
     }
     setting.findings().checked(events.size());

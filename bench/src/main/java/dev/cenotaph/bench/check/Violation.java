@@ -24,6 +24,10 @@ public enum Violation {
   AUDIT_WITHOUT_REFUSAL,
   /** A subject has more or fewer records of intent than erasures. */
   INTENT_MISSING,
+  /** A certificate does not verify, or says something that the history does not. */
+  CERTIFICATE_WRONG,
+  /** The audit export does not verify, or lacks events that were listed before it. */
+  AUDIT_EXPORT_BROKEN,
   /** A live subject's acknowledged write is gone, or an older value is back in its place. */
   ACKNOWLEDGED_WRITE_LOST,
   /** A row that no write accounts for: changed, doubled or made up. */

@@ -70,6 +70,19 @@ public sealed interface Event {
       int subject, int store, long erasureId, long verifiedAtMs, long purgedAtMs, int lapses)
       implements Event {}
 
+  /** What a certificate says. It is valid if its signature holds and it names this subject. */
+  record Certified(
+      int subject,
+      boolean valid,
+      long generation,
+      long erasureId,
+      long storesConfirmed,
+      long refusedWrites)
+      implements Event {}
+
+  /** The audit export's verdict and its refusals, beside those listed before it. Of no subject. */
+  record Sealed(int subject, boolean valid, long refusals, long refusalsListed) implements Event {}
+
   /** The ways in which rows leave a store. */
   enum Via {
     READ,

@@ -3,6 +3,7 @@ package dev.cenotaph.bench.history;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.bench.history.Event.Audited;
+import dev.cenotaph.bench.history.Event.Certified;
 import dev.cenotaph.bench.history.Event.Complete;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
@@ -13,6 +14,7 @@ import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Row;
+import dev.cenotaph.bench.history.Event.Sealed;
 import dev.cenotaph.bench.history.Event.Served;
 import dev.cenotaph.bench.history.Event.Standing;
 import dev.cenotaph.bench.history.Event.Via;
@@ -57,6 +59,11 @@ final class EventCodec {
       put(out, 'B', e.subject());
     } else if (event instanceof Complete e) {
       put(out, 'C', e.subject(), e.generation(), e.seenUs());
+    } else if (event instanceof Certified e) {
+      put(out, 'P', e.subject(), e.valid() ? 1 : 0, e.generation(), e.erasureId());
+      put(out, e.storesConfirmed(), e.refusedWrites());
+    } else if (event instanceof Sealed e) {
+      put(out, 'X', e.subject(), e.valid() ? 1 : 0, e.refusals(), e.refusalsListed());
     } else if (event instanceof Intents e) {
       put(out, 'I', e.subject(), e.count());
     } else if (event instanceof Standing e) {
@@ -98,6 +105,15 @@ final class EventCodec {
           new Erase(subject, in.readInt64(), in.readInt64(), in.readInt64(), in.readInt64());
       case 'B' -> new ErasedBefore(subject);
       case 'C' -> new Complete(subject, in.readInt64(), in.readInt64());
+      case 'P' ->
+          new Certified(
+              subject,
+              in.readBool(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64());
+      case 'X' -> new Sealed(subject, in.readBool(), in.readInt64(), in.readInt64());
       case 'I' -> new Intents(subject, in.readInt64());
       case 'T' ->
           new Standing(

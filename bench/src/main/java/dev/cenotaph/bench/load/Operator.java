@@ -2,6 +2,7 @@ package dev.cenotaph.bench.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -11,6 +12,13 @@ public interface Operator {
   void audit(String subject, Consumer<JsonNode> events) throws IOException;
 
   void export(String subject, OutputStream jsonLines) throws IOException;
+
+  String publicKey() throws IOException;
+
+  /** The certificate of a subject's first erasure. */
+  byte[] firstCertificate(String subject) throws IOException;
+
+  InputStream auditExport() throws IOException;
 
   /** Whether the node answers that it serves. */
   boolean ready(String node);

@@ -12,6 +12,7 @@ import com.google.common.collect.Maps;
 import dev.cenotaph.bench.Fixtures;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Audited;
+import dev.cenotaph.bench.history.Event.Certified;
 import dev.cenotaph.bench.history.Event.Complete;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
@@ -22,6 +23,7 @@ import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Row;
+import dev.cenotaph.bench.history.Event.Sealed;
 import dev.cenotaph.bench.history.Event.Served;
 import dev.cenotaph.bench.history.Event.Standing;
 import dev.cenotaph.bench.history.Event.Via;
@@ -250,6 +252,30 @@ class CheckerTest {
         new Refused(ANN, erased, 99),
         new Audited(ANN, erased));
     breaks(Violation.LIVE_WRITE_REFUSED, write(SEARCH, 1, 10, INVALID));
+  }
+
+  @Test
+  void aCertificateMustVerifyAndAgreeWithTheHistory() throws IOException {
+    long stores = STORES.all().count();
+    Refused refused = new Refused(ANN, refusal(1, Reason.ERASED), 250);
+    Audited audited = new Audited(ANN, refused.refusal());
+    passes(ERASE, INTENT, refused, audited, new Certified(ANN, true, 2, 1, stores, 1));
+    for (Certified wrong :
+        List.of(
+            new Certified(ANN, false, 2, 1, stores, 1),
+            new Certified(ANN, true, 4, 1, stores, 1),
+            new Certified(ANN, true, 2, 9, stores, 1),
+            new Certified(ANN, true, 2, 1, stores - 1, 1),
+            new Certified(ANN, true, 2, 1, stores, 0))) {
+      breaks(Violation.CERTIFICATE_WRONG, ERASE, INTENT, refused, audited, wrong);
+    }
+  }
+
+  @Test
+  void theAuditExportMustVerifyAndHoldAllThatWasListed() throws IOException {
+    passes(new Sealed(Names.FOREIGN, true, 5, 5));
+    breaks(Violation.AUDIT_EXPORT_BROKEN, new Sealed(Names.FOREIGN, false, 5, 5));
+    breaks(Violation.AUDIT_EXPORT_BROKEN, new Sealed(Names.FOREIGN, true, 4, 5));
   }
 
   @Test

@@ -52,6 +52,7 @@ final class Story {
     outage();
     restore();
     proof();
+    new Papers(narrator, operator.api()).show(first, second);
   }
 
   private Business.StalledWorker load() throws IOException {

@@ -71,7 +71,7 @@ public final class HttpApi {
     list("/v1/audit?subject=" + encode(subject), events);
   }
 
-  private void list(String first, Consumer<JsonNode> items) throws IOException {
+  void list(String first, Consumer<JsonNode> items) throws IOException {
     String path = first;
     while (true) {
       JsonNode page = json(askAuthority(path));
@@ -85,7 +85,11 @@ public final class HttpApi {
 
   /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */
   public void export(String subject, OutputStream to) throws IOException {
-    InputStream rows = askAuthority("/v1/subjects/" + encode(subject) + "/export");
+    download("/v1/subjects/" + encode(subject) + "/export", to);
+  }
+
+  void download(String path, OutputStream to) {
+    InputStream rows = askAuthority(path);
     try (rows) {
       rows.transferTo(to);
     } catch (IOException e) {
@@ -140,13 +144,22 @@ public final class HttpApi {
     return node;
   }
 
-  private InputStream askAuthority(String path) {
+  /** Only for a call that does no harm if it is carried out twice. */
+  JsonNode postToAuthority(String path) throws IOException {
+    return json(askAuthority("POST", path));
+  }
+
+  InputStream askAuthority(String path) {
+    return askAuthority("GET", path);
+  }
+
+  private InputStream askAuthority(String method, String path) {
     List<String> refusals = new ArrayList<>();
     List<NodeSpec> nodes = cluster.authority();
     for (int tried = 0, first = preferred; tried < nodes.size(); tried++) {
       int node = (first + tried) % nodes.size();
       try {
-        InputStream answer = send(nodes.get(node), "GET", path, AUTHORITY_TIMEOUT);
+        InputStream answer = send(nodes.get(node), method, path, AUTHORITY_TIMEOUT);
         preferred = node;
         return answer;
       } catch (Failure e) {

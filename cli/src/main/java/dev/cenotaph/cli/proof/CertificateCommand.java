@@ -1,0 +1,55 @@
+package dev.cenotaph.cli.proof;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.cli.DocumentCommand;
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.cli.remote.ProofCalls;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "certificate",
+    description =
+        "Fetch the signed certificate of a subject's latest erasure, once it is complete.",
+    footer = {
+      "  cenotaph certificate cus-1042 -o certificate.json --dir run",
+      "  cenotaph certificate --erasure 17 --html -o certificate.html --dir run"
+    })
+public final class CertificateCommand extends DocumentCommand {
+  @Parameters(paramLabel = "SUBJECT", arity = "0..1", description = "A subject's id.")
+  @Nullable String subject;
+
+  @Option(names = "--erasure", paramLabel = "ID", description = "An erasure's id.")
+  @Nullable Long erasureId;
+
+  @Option(names = "--html", description = "A printable page instead of JSON.")
+  boolean html;
+
+  @Override
+  protected void run() throws IOException {
+    HttpApi api = httpApi();
+    long id = erasure(api);
+    ProofCalls calls = new ProofCalls(api);
+    byte[] document = html ? calls.certificatePage(id) : calls.certificate(id);
+    deliver("the certificate of erasure " + id, out -> out.write(document));
+  }
+
+  private long erasure(HttpApi api) throws IOException {
+    if (erasureId != null) {
+      checkArgument(subject == null, "Give a subject or --erasure, not both");
+      return erasureId;
+    }
+    checkArgument(subject != null, "Give a subject, or --erasure ID");
+    List<Long> erasures = api.erasuresOf(subject);
+    if (erasures.isEmpty()) {
+      throw new Failure(Failure.Kind.REFUSED, subject + " has never been erased");
+    }
+    return erasures.get(erasures.size() - 1);
+  }
+}
