@@ -103,6 +103,7 @@ final class Lapses {
     rows.forEach(
         (position, count) ->
             finds.addFindsBuilder().setPosition(position).setRows(count).setFinder(finder));
+    saga.hold(positions);
     receipts.withdraw(positions);
     receipts.observe(
         Observation.newBuilder().setFound(finds),

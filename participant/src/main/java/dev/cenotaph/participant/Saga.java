@@ -71,6 +71,7 @@ final class Saga {
   private Positions taken = Positions.NONE;
 
   private Positions quarantine = Positions.NONE;
+  private Positions held = Positions.NONE;
   private long savedAt;
 
   /** {@code changed} is run on the gate's loop whenever a lane falls idle. */
@@ -119,15 +120,18 @@ final class Saga {
   }
 
   /**
-   * Leaves lapsed erasures to the patrol until {@link #redo}. It runs only once the node serves.
+   * Confirms none of these lapsed erasures until {@link #redo}. One that a restore has rewound too
+   * is still swept before the node serves.
    */
   void hold(Positions positions) {
-    taken = taken.plus(positions);
-    quarantine = quarantine.minus(positions);
+    held = held.plus(positions);
+    quarantine = quarantine.plus(positions.minus(progress));
+    taken = taken.plus(positions.minus(quarantine));
   }
 
   /** Sweeps, verifies and confirms again erasures whose confirmation was withdrawn. */
   void redo(Positions positions) {
+    held = held.minus(positions);
     taken = taken.minus(positions);
   }
 
@@ -238,7 +242,7 @@ final class Saga {
             () -> tools.engine().commit(saving),
             () -> {
               quarantine = quarantine.minus(swept);
-              receipts.verified(swept.plus(riders));
+              receipts.verified(swept.plus(riders).minus(held));
               receipts.flush();
               then.run();
             },
