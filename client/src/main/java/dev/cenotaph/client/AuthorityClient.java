@@ -21,6 +21,7 @@ import dev.cenotaph.protocol.v1.SubjectState;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -28,14 +29,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Erases, reopens and looks up subjects on whichever authority node answers. Thread-safe.
  *
  * <p>Futures complete on a network thread, and fail with a {@link io.grpc.StatusRuntimeException}.
- * After UNAVAILABLE the outcome is unknown and asking again is safe. Every change is sent with an
- * expected generation, even if the caller names none, so that a copy delayed on a paused node
- * cannot erase a subject that has been reopened since.
+ * An erasure of a subject under a legal hold fails with a {@link HeldException}. After UNAVAILABLE
+ * the outcome is unknown and asking again is safe. Every change is sent with an expected
+ * generation, even if the caller names none, so that a copy delayed on a paused node cannot erase a
+ * subject that has been reopened since.
  */
 public final class AuthorityClient {
   /** As an expected generation: whatever the subject's is now. */
@@ -59,23 +62,36 @@ public final class AuthorityClient {
   /** The result's erasure id is 0 if the subject is live at another generation. */
   public CompletableFuture<EraseResult> erase(String subject, long expectedGeneration) {
     List<SubjectChange> change = List.of(change(subject, expectedGeneration));
-    return (expectedGeneration == ANY_GENERATION ? eraseAll(List.of(subject)) : send(change))
+    return (expectedGeneration == ANY_GENERATION
+            ? eraseAll(List.of(subject))
+            : send(EraseRequest.getDefaultInstance(), change).thenApply(HeldException::unlessAny))
         .thenApply(Iterables::getOnlyElement);
   }
 
   /** Erases any number of subjects, and gives a result for each. One bad id means none is sent. */
   public CompletableFuture<List<EraseResult>> eraseAll(List<String> subjects) {
+    return eraseAll(subjects, "", null);
+  }
+
+  /** Erases under a ticket, which may be empty. With no due date, they are due in 30 days. */
+  public CompletableFuture<List<EraseResult>> eraseAll(
+      List<String> subjects, String ticket, @Nullable Instant due) {
+    EraseRequest terms =
+        EraseRequest.newBuilder()
+            .setTicket(ticket)
+            .setDueAtMs(due == null ? 0 : due.toEpochMilli())
+            .build();
     List<SubjectChange> changes =
         subjects.stream().map(subject -> change(subject, Generations.FIRST)).toList();
     List<EraseResult> results = new ArrayList<>();
     CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
     for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
       all =
-          all.thenCompose(before -> eraseFromGuesses(part))
+          all.thenCompose(before -> eraseFromGuesses(terms, part))
               .thenAccept(results::addAll)
               .thenApply(added -> results);
     }
-    return all;
+    return all.thenApply(HeldException::unlessAny);
   }
 
   /** Fails with FAILED_PRECONDITION unless the subject is erased and its erasure complete. */
@@ -134,28 +150,35 @@ public final class AuthorityClient {
   }
 
   /** Sends again those whose generation was guessed wrong, with the one that the reply gave. */
-  private CompletableFuture<List<EraseResult>> eraseFromGuesses(List<SubjectChange> guesses) {
-    return send(guesses)
+  private CompletableFuture<List<EraseResult>> eraseFromGuesses(
+      EraseRequest terms, List<SubjectChange> guesses) {
+    return send(terms, guesses)
         .thenCompose(
             results -> {
               List<SubjectChange> again =
                   IntStream.range(0, results.size())
-                      .filter(i -> results.get(i).getErasureId() == 0)
+                      .filter(i -> missed(results.get(i)))
                       .mapToObj(
                           i -> change(guesses.get(i).getSubject(), results.get(i).getGeneration()))
                       .toList();
               return again.isEmpty()
                   ? CompletableFuture.completedFuture(results)
-                  : eraseFromGuesses(again).thenApply(late -> fillIn(results, late.iterator()));
+                  : eraseFromGuesses(terms, again)
+                      .thenApply(late -> fillIn(results, late.iterator()));
             });
   }
 
   private static List<EraseResult> fillIn(List<EraseResult> results, Iterator<EraseResult> late) {
-    return results.stream().map(first -> first.getErasureId() == 0 ? late.next() : first).toList();
+    return results.stream().map(first -> missed(first) ? late.next() : first).toList();
   }
 
-  private CompletableFuture<List<EraseResult>> send(List<SubjectChange> changes) {
-    EraseRequest request = EraseRequest.newBuilder().addAllSubjects(changes).build();
+  private static boolean missed(EraseResult result) {
+    return result.getErasureId() == 0 && result.getHeldRequest() == 0;
+  }
+
+  private CompletableFuture<List<EraseResult>> send(
+      EraseRequest terms, List<SubjectChange> changes) {
+    EraseRequest request = terms.toBuilder().addAllSubjects(changes).build();
     return nodes
         .call(ErasuresGrpc.getEraseMethod(), request, TIME_PER_SUBJECT.multipliedBy(changes.size()))
         .thenApply(EraseReply::getResultsList);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.protocol.v1.PositionSet;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -127,6 +128,13 @@ public final class Positions {
     for (int i = 0; i < edges.length; i += 2) {
       action.accept(edges[i], edges[i + 1] - 1);
     }
+  }
+
+  /** Each position, ascending. */
+  public LongStream stream() {
+    return IntStream.range(0, edges.length / 2)
+        .mapToObj(i -> LongStream.range(edges[2 * i], edges[2 * i + 1]))
+        .flatMapToLong(range -> range);
   }
 
   private Positions combine(Positions other, LongPredicate member) {

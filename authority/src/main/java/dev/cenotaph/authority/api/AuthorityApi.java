@@ -1,39 +1,43 @@
 package dev.cenotaph.authority.api;
 
+import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.UnavailableException;
-import dev.cenotaph.client.CenotaphClient;
-import dev.cenotaph.client.ClientOptions;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
-import dev.cenotaph.protocol.rpc.Channels;
 import java.util.function.Consumer;
 
 /** The authority's HTTP routes, and the connections to the stores that some of them read. */
 public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
   private final Authority authority;
   private final AuditLog audit;
-  private final CenotaphClient client;
+  private final NodeConfig config;
+  private final StoreDirectory directory;
 
   public AuthorityApi(NodeConfig config, Authority authority, AuditLog audit) {
     this.authority = authority;
     this.audit = audit;
-    client =
-        new CenotaphClient(
-            config.cluster(), address -> Channels.peer(config, address), ClientOptions.DEFAULT);
+    this.config = config;
+    directory = new StoreDirectory(config, authority.controls());
+    authority.controls().auditTo(event -> audit.record(Action.of(event)));
   }
 
   @Override
   public void accept(Routes routes) {
     routes.explain(UnavailableException.class, e -> new Problem(503, e.getMessage()));
     routes.explain(ConflictException.class, e -> new Problem(409, e.getMessage()));
-    RegisteredStores stores = new RegisteredStores(authority, client);
+    RegisteredStores stores = new RegisteredStores(authority, directory);
     new ErasureRoutes(authority).addTo(routes);
-    new SubjectRoutes(authority, stores).addTo(routes);
+    new SubjectRoutes(authority).addTo(routes);
+    new Previews(authority.controls(), stores).addTo(routes);
+    new HoldRoutes(authority).addTo(routes);
+    new AlertRoutes(authority.controls()).addTo(routes);
+    new TokenRoutes(config, authority.controls(), stores).addTo(routes);
+    new StoreRoutes(config, authority, stores, audit).addTo(routes);
     new CustodyRoutes(authority.custodian(), audit).addTo(routes);
     routes.get("/v1/stores", stores::list, Calls.READERS);
     routes.get(
@@ -42,6 +46,6 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    directory.close();
   }
 }

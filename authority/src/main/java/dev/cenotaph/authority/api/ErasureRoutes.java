@@ -1,142 +1,158 @@
 package dev.cenotaph.authority.api;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.collect.Lists;
+import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
+import dev.cenotaph.authority.api.ErasureView.State;
 import dev.cenotaph.authority.service.Authority;
-import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
-import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.EraseResult;
-import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Starts erasures, one or many at a time, and shows how far they have got. */
+/** Starts erasures, one or many at a time, and shows, cancels or retries one. */
 final class ErasureRoutes {
+  private static final int ACKNOWLEDGED = 202;
+
+  /** Neither is 202, so that no client takes a held request for an acknowledged one. */
+  private static final int HELD = 423;
+
+  private static final int SOME_HELD = 207;
+
   private final Authority authority;
+  private final Controls controls;
 
-  record Request(@Nullable Object subject, @Nullable Long expectedGeneration) {}
+  record Request(
+      @Nullable Object subject,
+      @Nullable Long expectedGeneration,
+      @Nullable String ticket,
+      @Nullable String dueAt) {}
 
-  record BatchRequest(@Nullable List<Object> subjects) {}
+  record BatchRequest(
+      @Nullable List<Object> subjects, @Nullable String ticket, @Nullable String dueAt) {}
 
-  record Acknowledged(String id, String subject, long generation) {}
-
-  record Summary(
-      String id,
-      String subject,
-      long generation,
-      String state,
-      String requestedBy,
-      @Nullable String requestedAt) {}
+  record Result(String id, String subject, @Nullable Long generation, String result) {
+    static Result of(String subject, EraseResult result) {
+      return result.getHeldRequest() != 0
+          ? new Result(HoldBook.requestId(result.getHeldRequest()), subject, null, "held")
+          : new Result(
+              Long.toString(result.getErasureId()),
+              subject,
+              result.getGeneration(),
+              result.getCreated() ? "new" : "already_erased");
+    }
+  }
 
   ErasureRoutes(Authority authority) {
     this.authority = authority;
+    controls = authority.controls();
   }
 
   void addTo(Routes routes) {
+    ErasureListing listing = new ErasureListing(controls);
     routes.post("/v1/erasures", this::erase, Role.OPERATOR);
     routes.post("/v1/erasures/batch", this::eraseBatch, Role.OPERATOR);
-    routes.get("/v1/erasures", this::list, Calls.READERS);
-    routes.get("/v1/erasures/{id}", this::show, Calls.READERS);
+    routes.get("/v1/erasures", listing::list, Calls.READERS);
+    routes.get("/v1/erasures/counts", listing::count, Calls.READERS);
+    routes.get(
+        "/v1/erasures/{id}", context -> Bodies.write(context, named(context)), Calls.READERS);
+    routes.post("/v1/erasures/{id}/cancel", this::cancel, Role.OPERATOR);
+    routes.post("/v1/erasures/{id}/retry", this::retry, Role.OPERATOR);
   }
 
   private void erase(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
-    SubjectChange change =
-        Calls.change(id("\"subject\"", request.subject()), request.expectedGeneration());
-    EraseResult result = erase(context, List.of(change)).get(0);
-    if (result.getErasureId() == 0) {
+    String subject = Fields.subject("\"subject\"", request.subject());
+    SubjectChange change = Calls.change(subject, request.expectedGeneration());
+    EraseResult result =
+        erase(context, List.of(change), terms(request.ticket(), request.dueAt())).get(0);
+    if (result.getErasureId() == 0 && result.getHeldRequest() == 0) {
       throw new Problem(409, "The subject is at generation " + result.getGeneration())
           .with("generation", result.getGeneration());
     }
-    Erasure erasure = Calls.await(authority.erasure(result.getErasureId())).orElseThrow();
-    context.status(202).header("Location", "/v1/erasures/" + erasure.getId());
-    Bodies.write(context, ErasureView.of(erasure));
+    ErasureView erasure = find(Result.of(subject, result).id());
+    context.header("Location", "/v1/erasures/" + erasure.id());
+    if (erasure.generation() == null) {
+      throw new Problem(
+              HELD,
+              "The subject is under a legal hold and is not erased. The request is saved, and"
+                  + " starts when the last hold ends.")
+          .with("reason", "held")
+          .with("id", erasure.id())
+          .with("request", erasure);
+    }
+    Bodies.write(context.status(ACKNOWLEDGED), erasure);
   }
 
   private void eraseBatch(Context context) throws IOException {
-    List<Object> given = Bodies.read(context, BatchRequest.class).subjects();
-    checkArgument(given != null && !given.isEmpty(), "\"subjects\" must list at least one id");
-    List<String> subjects =
-        IntStream.range(0, given.size())
-            .mapToObj(i -> id("Subject number " + (i + 1), given.get(i)))
-            .toList();
+    BatchRequest request = Bodies.read(context, BatchRequest.class);
+    List<String> subjects = Fields.subjects(request.subjects(), Limits.SUBJECTS_PER_CALL);
     List<EraseResult> results =
-        erase(context, subjects.stream().map(subject -> Calls.change(subject, null)).toList());
-    List<Acknowledged> items = new ArrayList<>();
-    for (int i = 0; i < subjects.size(); i++) {
-      EraseResult result = results.get(i);
-      String id = Long.toString(result.getErasureId());
-      items.add(new Acknowledged(id, subjects.get(i), result.getGeneration()));
+        erase(
+            context,
+            subjects.stream().map(subject -> Calls.change(subject, null)).toList(),
+            terms(request.ticket(), request.dueAt()));
+    List<Result> items = Streams.zip(subjects.stream(), results.stream(), Result::of).toList();
+    boolean anyHeld = results.stream().anyMatch(result -> result.getHeldRequest() != 0);
+    Bodies.write(context.status(anyHeld ? SOME_HELD : ACKNOWLEDGED), new Listing<>(items, null));
+  }
+
+  private void cancel(Context context) {
+    ErasureView request = named(context);
+    if (request.generation() != null) {
+      throw new Problem(409, HoldBook.TOO_LATE_TO_CANCEL).with("reason", "erased");
     }
-    Bodies.write(context.status(202), new Listing<>(items, null));
-  }
-
-  /** An id sent as a number may have lost digits or leading zeros, and be someone else's now. */
-  private static String id(String what, @Nullable Object given) {
-    if (!(given instanceof String id)) {
-      throw new IllegalArgumentException(what + " is required, as a JSON string");
+    Control.Builder cancel =
+        Control.newBuilder().setCancel(ErasureView.requestNumber(request.id()));
+    try {
+      Calls.await(controls.change(cancel, Routes.caller(context).name()));
+    } catch (ConflictException startedMeanwhile) {
+      throw new Problem(409, startedMeanwhile.getMessage()).with("reason", "erased");
     }
-    String flaw = Ids.flaw(id);
-    checkArgument(flaw == null, "%s %s", what, flaw);
-    return id;
+    Bodies.write(context, find(request.id()));
   }
 
-  private List<EraseResult> erase(Context context, List<SubjectChange> changes) {
-    return Calls.await(authority.erase(changes, Routes.caller(context).name()));
+  private void retry(Context context) {
+    ErasureView erasure = named(context);
+    if (erasure.state() != State.PARTIAL) {
+      throw new Problem(409, "Only a partial erasure has anything to retry");
+    }
+    for (String store : erasure.pendingStores()) {
+      SweepControl.Builder retry = SweepControl.newBuilder().setStore(store).setRetry(true);
+      Calls.await(
+          controls.change(Control.newBuilder().setSweeps(retry), Routes.caller(context).name()));
+    }
+    Bodies.write(context.status(202), Map.of("stores", erasure.pendingStores()));
   }
 
-  private void show(Context context) {
-    Bodies.write(context, ErasureView.of(Calls.erasure(authority, context)));
+  private static Terms terms(@Nullable String ticket, @Nullable String dueAt) {
+    return new Terms(Strings.nullToEmpty(ticket), Fields.epochMs("due_at", dueAt));
   }
 
-  private void list(Context context) {
-    Calls.allowParameters(context, "subject", "state", "cursor", "limit");
-    String state = context.queryParam("state");
-    checkArgument(
-        state == null || state.equals("partial") || state.equals("complete"),
-        "The state must be partial or complete");
-    int limit = Calls.limit(context);
-    List<Act> acts =
-        Calls.acts(authority, Calls.subjectFilter(context), Calls.cursor(context, 1)[0], limit);
-    List<Act> erasures =
-        acts.stream().filter(a -> Generations.isTombstone(a.generation())).toList();
-    Set<Long> complete = complete(Lists.transform(erasures, Act::position));
-    List<Summary> items =
-        erasures.stream()
-            .map(act -> summary(act, complete.contains(act.position())))
-            .filter(item -> state == null || state.equals(item.state()))
-            .toList();
-    String next = acts.size() < limit ? null : Long.toString(acts.get(limit - 1).position());
-    Bodies.write(context, new Listing<>(items, next));
+  private List<EraseResult> erase(Context context, List<SubjectChange> changes, Terms terms) {
+    return Calls.await(authority.erase(changes, Routes.caller(context).name(), terms));
   }
 
-  private Set<Long> complete(List<Long> ids) {
-    return ids.isEmpty()
-        ? Set.of()
-        : Set.copyOf(Calls.await(authority.awaitComplete(ids, Duration.ZERO)));
+  private ErasureView named(Context context) {
+    return find(context.pathParam("id"));
   }
 
-  private static Summary summary(Act act, boolean complete) {
-    return new Summary(
-        Long.toString(act.position()),
-        act.subject(),
-        act.generation(),
-        ErasureView.state(complete),
-        act.by(),
-        Calls.time(act.atMs()));
+  private ErasureView find(String id) {
+    return Calls.await(controls.read(view -> ErasureView.find(view, id)))
+        .orElseThrow(() -> new Problem(404, "No erasure has this id"));
   }
 }

@@ -1,56 +1,158 @@
 package dev.cenotaph.authority.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Strings;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** An erasure as the HTTP API shows it. */
+/**
+ * An erasure, or a request that a hold has kept from becoming one, as the HTTP API shows it.
+ *
+ * @param generation null unless there is a tombstone
+ * @param requestId the id that the request had while it was held
+ */
 record ErasureView(
     String id,
     String subject,
-    long generation,
-    String state,
+    @Nullable Long generation,
+    State state,
     List<String> pendingStores,
     Map<String, Progress> stores,
     String requestedBy,
-    @Nullable String requestedAt) {
+    @Nullable String requestedAt,
+    @Nullable String ticket,
+    @Nullable String dueAt,
+    boolean atRisk,
+    @Nullable String requestId,
+    List<HoldView> holds,
+    @Nullable String cancelledBy,
+    @Nullable String cancelledAt) {
 
+  enum State {
+    @JsonProperty("partial")
+    PARTIAL,
+    @JsonProperty("complete")
+    COMPLETE,
+    @JsonProperty("held")
+    HELD,
+    @JsonProperty("cancelled")
+    CANCELLED;
+
+    static State of(boolean complete) {
+      return complete ? COMPLETE : PARTIAL;
+    }
+
+    static State of(HeldRequest request) {
+      return request.getCancelledAtMs() == 0 ? HELD : CANCELLED;
+    }
+
+    boolean atRisk(long dueAtMs) {
+      return (this == PARTIAL || this == HELD) && Terms.atRisk(dueAtMs, System.currentTimeMillis());
+    }
+  }
+
+  /** {@code retired} says that the store is no longer waited for, which is no confirmation. */
   record Progress(
       long rowsRemoved,
       int attempts,
       @Nullable String lastError,
       @Nullable String retryAt,
       @Nullable String verifiedAt,
-      @Nullable String purgedAt) {}
+      @Nullable String purgedAt,
+      int lapses,
+      boolean retired) {}
 
-  static ErasureView of(Erasure erasure) {
+  /** Takes either kind of id. That of a held request leads to its erasure once it has started. */
+  static Optional<ErasureView> find(View view, String id) {
+    if (!id.matches("h?[0-9]{1,18}")) {
+      return Optional.empty();
+    }
+    if (!id.startsWith("h")) {
+      return find(view, Long.parseLong(id));
+    }
+    HoldBook book = view.controls().holds();
+    return book.request(requestNumber(id))
+        .flatMap(
+            request ->
+                request.getErasureId() == 0
+                    ? Optional.of(of(request, book))
+                    : find(view, request.getErasureId()));
+  }
+
+  static long requestNumber(String requestId) {
+    return Long.parseLong(requestId.substring(1));
+  }
+
+  private static Optional<ErasureView> find(View view, long id) {
+    return view.erasure(id)
+        .map(erasure -> of(erasure, view.catalog().entries(Positions.of(id)).get(0).intent()));
+  }
+
+  private static ErasureView of(Erasure erasure, Intent intent) {
     Map<String, Progress> stores = new TreeMap<>();
     erasure.getStoresMap().forEach((name, progress) -> stores.put(name, progress(progress)));
+    State state = State.of(erasure.getPendingStoresCount() == 0);
     return new ErasureView(
         Long.toString(erasure.getId()),
         erasure.getSubject(),
         erasure.getGeneration(),
-        state(erasure.getPendingStoresCount() == 0),
+        state,
         erasure.getPendingStoresList(),
         stores,
         erasure.getRequestedBy(),
-        Calls.time(erasure.getRequestedAtMs()));
+        Calls.time(erasure.getRequestedAtMs()),
+        Strings.emptyToNull(intent.getTicket()),
+        Calls.time(Terms.dueAtMs(intent)),
+        state.atRisk(Terms.dueAtMs(intent)),
+        intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),
+        List.of(),
+        null,
+        null);
   }
 
-  static String state(boolean complete) {
-    return complete ? "complete" : "partial";
+  private static ErasureView of(HeldRequest request, HoldBook book) {
+    String id = HoldBook.requestId(request.getNumber());
+    State state = State.of(request);
+    return new ErasureView(
+        id,
+        request.getSubject(),
+        null,
+        state,
+        List.of(),
+        Map.of(),
+        request.getBy(),
+        Calls.time(request.getAtMs()),
+        Strings.emptyToNull(request.getTicket()),
+        Calls.time(request.getDueAtMs()),
+        state.atRisk(request.getDueAtMs()),
+        id,
+        state == State.HELD
+            ? book.activeOn(request.getSubject()).stream().map(HoldView::of).toList()
+            : List.of(),
+        Strings.emptyToNull(request.getCancelledBy()),
+        Calls.time(request.getCancelledAtMs()));
   }
 
   private static Progress progress(StoreProgress store) {
     return new Progress(
         store.getRowsRemoved(),
         store.getAttempts(),
-        store.getLastError().isEmpty() ? null : store.getLastError(),
+        Strings.emptyToNull(store.getLastError()),
         Calls.time(store.getRetryAtMs()),
         Calls.time(store.getVerifiedAtMs()),
-        null);
+        Calls.time(store.getPurgedAtMs()),
+        store.getLapses(),
+        store.getRetired());
   }
 }

@@ -3,13 +3,17 @@ package dev.cenotaph.authority.api;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
-import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Directives;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -18,21 +22,31 @@ import org.jspecify.annotations.Nullable;
 /** The stores in the registry: how each stands, and a way to read it with this node's token. */
 final class RegisteredStores {
   private final Authority authority;
-  private final CenotaphClient client;
+  private final StoreDirectory directory;
 
   record StoreView(
       String name,
+      @Nullable StoreKind kind,
       String state,
+      boolean paused,
+      @Nullable Long rowsPerS,
       long backlog,
       @Nullable String registeredAt,
       @Nullable String retiredAt,
+      PatrolView patrol,
       List<NodeView> nodes) {}
 
-  record NodeView(String name, long incarnation, long backlog, @Nullable String lastReceiptAt) {}
+  record NodeView(
+      String name,
+      long incarnation,
+      long backlog,
+      @Nullable String lastReceiptAt,
+      @Nullable String lastPurgeAt,
+      PatrolView patrol) {}
 
-  RegisteredStores(Authority authority, CenotaphClient client) {
+  RegisteredStores(Authority authority, StoreDirectory directory) {
     this.authority = authority;
-    this.client = client;
+    this.directory = directory;
   }
 
   /** The stores that are registered now and not retired. */
@@ -45,7 +59,11 @@ final class RegisteredStores {
 
   /** Throws {@link IllegalArgumentException} if this node has no address for the store. */
   StoreClient open(String store) {
-    return client.store(store);
+    return directory.open(store);
+  }
+
+  Optional<StoreSpec> spec(String store) {
+    return directory.spec(store);
   }
 
   /** Calls a store. Having no address for it fails the future, like any other failure. */
@@ -59,11 +77,28 @@ final class RegisteredStores {
   }
 
   void list(Context context) {
-    List<StoreStatus> stores = Calls.await(authority.stores());
-    Bodies.write(context, new Listing<>(Lists.transform(stores, RegisteredStores::view), null));
+    Bodies.write(context, new Listing<>(all(), null));
   }
 
-  private static StoreView view(StoreStatus store) {
+  StoreView find(String name) {
+    return all().stream()
+        .filter(store -> store.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new Problem(404, "No store has this name"));
+  }
+
+  private List<StoreView> all() {
+    return Calls.await(
+        authority
+            .controls()
+            .read(
+                state ->
+                    state.stores().stream()
+                        .map(store -> view(store, state.directives(store.nodes().get(0).name())))
+                        .toList()));
+  }
+
+  private StoreView view(StoreStatus store, Directives directives) {
     List<NodeView> nodes =
         store.nodes().stream()
             .map(
@@ -72,16 +107,22 @@ final class RegisteredStores {
                         node.name(),
                         node.incarnation(),
                         node.backlog(),
-                        Calls.time(node.lastReceiptAtMs())))
+                        Calls.time(node.lastReceiptAtMs()),
+                        Calls.time(node.custody().getLastPurgeAtMs()),
+                        PatrolView.of(List.of(node.custody()))))
             .toList();
     long backlog = nodes.stream().mapToLong(NodeView::backlog).max().orElse(0);
     StoreStatus.Decision retired = store.retired();
     return new StoreView(
         store.name(),
+        spec(store.name()).map(StoreSpec::kind).orElse(null),
         retired != null ? "retired" : backlog > 0 ? "behind" : "current",
+        directives.getPaused(),
+        directives.getRowsPerS() == 0 ? null : directives.getRowsPerS(),
         backlog,
         Calls.time(store.registered().atMs()),
         retired == null ? null : Calls.time(retired.atMs()),
+        PatrolView.of(Lists.transform(store.nodes(), StoreStatus.NodeStatus::custody)),
         nodes);
   }
 }

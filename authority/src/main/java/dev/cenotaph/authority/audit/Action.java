@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.protocol.Ids;
 import java.util.Set;
 import java.util.UUID;
@@ -26,6 +27,22 @@ public record Action(StoredAction message) {
             .setType(type)
             .setBy(by)
             .setAtMs(System.currentTimeMillis())
+            .build());
+  }
+
+  /** What a control did. Its time is part of its key, because a recovery may use a number again. */
+  public static Action of(Event event) {
+    StoredAction.Builder action =
+        of(event.getType(), event.getBy())
+            .at(event.getAtMs())
+            .once(event.getNumber() + "-" + event.getAtMs())
+            .message
+            .toBuilder();
+    return new Action(
+        action
+            .setSubject(event.getSubject())
+            .setStore(event.getStore())
+            .putAllDetails(event.getDetailsMap())
             .build());
   }
 

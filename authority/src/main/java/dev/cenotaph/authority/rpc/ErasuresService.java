@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.AwaitReply;
@@ -36,7 +37,10 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
   public void erase(EraseRequest request, StreamObserver<EraseReply> reply) {
     Replies.send(
         authority
-            .erase(request.getSubjectsList(), Callers.require(Role.OPERATOR).name())
+            .erase(
+                request.getSubjectsList(),
+                Callers.require(Role.OPERATOR).name(),
+                new Terms(request.getTicket(), request.getDueAtMs()))
             .thenApply(results -> EraseReply.newBuilder().addAllResults(results).build()),
         reply);
   }

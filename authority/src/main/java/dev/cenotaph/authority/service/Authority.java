@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
@@ -27,9 +28,14 @@ public interface Authority {
 
   /**
    * Erases up to 10,000 subjects, with one result each. A subject that is already tombstoned gives
-   * its present erasure; otherwise a wrong expected generation gives the erasure id 0.
+   * its present erasure; otherwise a wrong expected generation gives the erasure id 0, and so does
+   * a legal hold, with the number of the saved request.
    */
-  CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by);
+  CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by, Terms terms);
+
+  default CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by) {
+    return erase(subjects, by, Terms.NONE);
+  }
 
   /** A conflict unless the subject's erasure is complete and its generation as expected. */
   CompletableFuture<SubjectState> reopen(SubjectChange change, String by);
@@ -71,4 +77,7 @@ public interface Authority {
 
   /** Purges, rechecks, lapses, and all else that follows a confirmation. */
   Custodian custodian();
+
+  /** Holds, tokens, and the pace of sweeps. */
+  Controls controls();
 }

@@ -33,7 +33,8 @@ public final class AuthorityNode {
         new Operations(
             access,
             new CompletionWaits(loops.reads, replica, access),
-            new Custodian(loops.reads, access));
+            new Custodian(loops.reads, access),
+            new Controls(loops.changes, replica, access));
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has told these two.

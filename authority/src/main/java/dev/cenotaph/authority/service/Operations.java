@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -15,7 +16,6 @@ import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
-import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
@@ -41,8 +41,10 @@ final class Operations implements Authority {
   private final CompletionWaits waits;
   private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
   private final Custodian custodian;
+  private final Controls controls;
 
-  Operations(Access access, CompletionWaits waits, Custodian custodian) {
+  Operations(Access access, CompletionWaits waits, Custodian custodian, Controls controls) {
+    this.controls = controls;
     this.custodian = custodian;
     this.access = access;
     this.waits = waits;
@@ -54,7 +56,8 @@ final class Operations implements Authority {
   }
 
   @Override
-  public CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by) {
+  public CompletableFuture<List<EraseResult>> erase(
+      List<SubjectChange> subjects, String by, Terms terms) {
     checkCount(subjects, "subjects");
     subjects.forEach(Operations::check);
     // Nearly every subject is at its first generation, so guessing that saves a read.
@@ -62,40 +65,54 @@ final class Operations implements Authority {
         subjects.stream()
             .map(one -> one.getExpectedGeneration() == 0 ? at(one, Generations.FIRST) : one)
             .toList();
-    return eraseExactly(guessed, by).thenCompose(results -> correctGuesses(subjects, results, by));
+    Change.Builder request = Change.newBuilder().setBy(by);
+    request.getEraseBuilder().setTicket(terms.ticket()).setDueAtMs(terms.dueAtMs());
+    return erase(request.build(), subjects, guessed)
+        .thenCompose(
+            results ->
+                results.stream().anyMatch(result -> result.getHeldRequest() != 0)
+                    ? controls.onceAudited(results)
+                    : CompletableFuture.completedFuture(results));
   }
 
-  /** Erases the reopened subjects among those whose generation the caller left open. */
+  /** Tries the exact changes, and then again those that a guess kept from being judged. */
+  private CompletableFuture<List<EraseResult>> erase(
+      Change request, List<SubjectChange> asked, List<SubjectChange> exact) {
+    Change.Builder change = request.toBuilder();
+    change.getEraseBuilder().addAllSubjects(exact);
+    return access
+        .acknowledge(change.build())
+        .thenCompose(outcome -> correctGuesses(request, asked, outcome));
+  }
+
+  /** The guesses are that no subject was ever reopened, and no request for one cancelled. */
   private CompletableFuture<List<EraseResult>> correctGuesses(
-      List<SubjectChange> subjects, List<EraseResult> results, String by) {
+      Change request, List<SubjectChange> asked, Outcome outcome) {
+    List<EraseResult> results = announce(outcome.getErased().getResultsList());
     List<Integer> missed =
-        IntStream.range(0, subjects.size())
-            .filter(i -> results.get(i).getErasureId() == 0)
-            .filter(i -> subjects.get(i).getExpectedGeneration() == 0)
+        IntStream.range(0, asked.size())
+            .filter(i -> results.get(i).getErasureId() == 0 && results.get(i).getHeldRequest() == 0)
+            .filter(
+                i ->
+                    asked.get(i).getExpectedGeneration() == 0
+                        || asked.get(i).getExpectedGeneration() == results.get(i).getGeneration())
             .boxed()
             .toList();
     if (missed.isEmpty()) {
       return CompletableFuture.completedFuture(results);
     }
-    return eraseExactly(
-            missed.stream().map(i -> at(subjects.get(i), results.get(i).getGeneration())).toList(),
-            by)
-        .thenCompose(
+    return erase(
+            request.toBuilder().setSeenRevision(outcome.getRevision()).build(),
+            missed.stream().map(asked::get).toList(),
+            missed.stream().map(i -> at(asked.get(i), results.get(i).getGeneration())).toList())
+        .thenApply(
             retried -> {
               List<EraseResult> merged = new ArrayList<>(results);
               for (int i = 0; i < missed.size(); i++) {
                 merged.set(missed.get(i), retried.get(i));
               }
-              return correctGuesses(subjects, merged, by);
+              return merged;
             });
-  }
-
-  private CompletableFuture<List<EraseResult>> eraseExactly(
-      List<SubjectChange> subjects, String by) {
-    EraseRequest.Builder request = EraseRequest.newBuilder().addAllSubjects(subjects);
-    return access
-        .acknowledge(Change.newBuilder().setBy(by).setErase(request).build())
-        .thenApply(outcome -> announce(outcome.getErased().getResultsList()));
   }
 
   private List<EraseResult> announce(List<EraseResult> results) {
@@ -185,6 +202,11 @@ final class Operations implements Authority {
   @Override
   public Custodian custodian() {
     return custodian;
+  }
+
+  @Override
+  public Controls controls() {
+    return controls;
   }
 
   private static SubjectChange at(SubjectChange change, long generation) {

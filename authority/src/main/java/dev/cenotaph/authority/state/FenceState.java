@@ -23,8 +23,6 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.v1.EraseReply;
-import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Observation;
@@ -37,7 +35,6 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +52,7 @@ public final class FenceState {
   private final List<NodeState> nodes = new ArrayList<>();
   private final Orders orders;
   private final CustodyLedger custody;
+  private final ControlLedger controls;
   private long rechecks;
   private Registry registry;
   private ImmutableSortedMap<String, Integer> longestLeasesMs;
@@ -85,6 +83,11 @@ public final class FenceState {
     longestLeasesMs = ImmutableSortedMap.copyOf(summary.getLongestLeasesMsMap());
     revision = summary.getRevision();
     era = new Era(summary.getRecovered());
+    controls =
+        new ControlLedger(
+            summary.getControls(),
+            table,
+            new ControlLedger.Host(log, orders, this::append, () -> ++revision));
     view = newView();
   }
 
@@ -102,6 +105,7 @@ public final class FenceState {
         .putAllDirectives(orders.byStore())
         .setLapses(custody.lapses())
         .setRechecks(rechecks)
+        .setControls(controls.view().toMessage())
         .setRecovered(era.began())
         .addAllStores(registry.stores())
         .addAllNodes(nodes.stream().map(NodeState::toMessage).toList())
@@ -127,7 +131,7 @@ public final class FenceState {
 
   private Outcome.Builder apply(Change change, Intent intent) {
     return switch (change.getKindCase()) {
-      case ERASE -> Outcome.newBuilder().setErased(erase(change.getErase(), intent));
+      case ERASE -> new Intake(log, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->
@@ -144,50 +148,15 @@ public final class FenceState {
         yield Outcome.newBuilder();
       }
       case RECOVER -> recover(change.getRecover(), intent);
-      case KIND_NOT_SET ->
-          throw new IllegalStateException("A command was written by a later release");
+      case CONTROL -> controls.apply(change.getControl(), registry, intent);
+      case KIND_NOT_SET -> throw fromLaterRelease();
     };
-  }
-
-  private EraseReply erase(EraseRequest request, Intent intent) {
-    EraseReply.Builder reply = EraseReply.newBuilder();
-    List<Fence> tombstones = new ArrayList<>();
-    Map<String, EraseResult> erased = new HashMap<>();
-    for (SubjectChange change : request.getSubjectsList()) {
-      String subject = change.getSubject();
-      EraseResult result = erased.containsKey(subject) ? erased.get(subject) : present(subject);
-      if (result.getErasureId() == 0 && result.getGeneration() == change.getExpectedGeneration()) {
-        long generation = result.getGeneration() + 1;
-        tombstones.add(fence(subject, generation));
-        result =
-            EraseResult.newBuilder()
-                .setErasureId(log.position() + tombstones.size())
-                .setGeneration(generation)
-                .build();
-        erased.put(subject, result);
-      }
-      reply.addResults(result);
-    }
-    if (!tombstones.isEmpty()) {
-      append(tombstones, intent);
-    }
-    return reply.build();
-  }
-
-  /** A subject's generation, and its erasure if it is tombstoned. */
-  private EraseResult present(String subject) {
-    long[] history = log.history(subject);
-    long generation = Generations.FIRST + history.length;
-    return EraseResult.newBuilder()
-        .setErasureId(Generations.isTombstone(generation) ? history[history.length - 1] : 0)
-        .setGeneration(generation)
-        .build();
   }
 
   private Outcome.Builder reopen(SubjectChange change, Intent intent) {
     String subject = change.getSubject();
     long expected = change.getExpectedGeneration();
-    EraseResult now = present(subject);
+    EraseResult now = Intake.present(log, subject);
     if (!Generations.isTombstone(expected) && now.getErasureId() == 0) {
       return conflict("The subject is not erased");
     }
@@ -212,6 +181,7 @@ public final class FenceState {
     records.putIntent(log.position() + fences.size(), intent);
     log.append(fences);
     revision++;
+    controls.appended(fences, intent);
   }
 
   private StartReply.Builder start(StartRequest request, long atMs) {
@@ -276,6 +246,7 @@ public final class FenceState {
       for (Observation seen : receipt.getObservationsList()) {
         node = custody.observed(member, node, seen);
       }
+      controls.alerts().reported(member, node, receipt.getReportsList(), atMs);
       nodes.set(member.number(), node);
     }
     return Standing.CURRENT;
@@ -293,6 +264,7 @@ public final class FenceState {
                   .setRegistered(stamp(intent))
                   .build());
       nodes.addAll(Collections.nCopies(request.getShards(), NodeState.NEW));
+      controls.registered(request, intent, revision);
     } else if (known.hasRetired()) {
       return conflict("Store " + known.getStore() + " was retired; choose another name");
     } else if (known.getShards() != request.getShards()) {
@@ -309,6 +281,7 @@ public final class FenceState {
     }
     if (!known.hasRetired()) {
       registry = registry.with(known.toBuilder().setRetired(stamp(intent)).build());
+      controls.alerts().retired(store, intent.getAtMs());
     }
     return Outcome.newBuilder();
   }
@@ -348,6 +321,7 @@ public final class FenceState {
     rechecks = revision;
     registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
     era = new Era(stamp(intent));
+    controls.recovered(intent, revision);
     Era.seat(recover.getRunningList(), registry, nodes);
     Map<String, Integer> leases = new TreeMap<>(longestLeasesMs);
     recover.getLeasesMsMap().forEach((node, leaseMs) -> leases.merge(node, leaseMs, Math::max));
@@ -371,14 +345,19 @@ public final class FenceState {
         longestLeasesMs,
         orders.byStore(),
         custody.lapses(),
-        era);
+        era,
+        controls.view());
   }
 
-  private static Fence fence(String subject, long generation) {
+  static Fence fence(String subject, long generation) {
     return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
   }
 
-  private static Outcome.Builder conflict(String why) {
+  static IllegalStateException fromLaterRelease() {
+    return new IllegalStateException("A command was written by a later release");
+  }
+
+  static Outcome.Builder conflict(String why) {
     return Outcome.newBuilder().setConflict(why);
   }
 

@@ -40,6 +40,7 @@ public final class View {
   private final Map<String, Directives> directives;
   private final long lapses;
   private final Era era;
+  private final ControlView controls;
 
   View(
       long revision,
@@ -48,7 +49,9 @@ public final class View {
       Map<String, Integer> longestLeasesMs,
       Map<String, Directives> directives,
       long lapses,
-      Era era) {
+      Era era,
+      ControlView controls) {
+    this.controls = controls;
     this.era = era;
     this.directives = directives;
     this.lapses = lapses;
@@ -65,6 +68,14 @@ public final class View {
    */
   public long revision() {
     return revision;
+  }
+
+  public ControlView controls() {
+    return controls;
+  }
+
+  public Catalog catalog() {
+    return new Catalog(position(), log, completion, controls);
   }
 
   public LogHead head() {

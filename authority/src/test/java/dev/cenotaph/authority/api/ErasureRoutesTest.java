@@ -49,11 +49,11 @@ class ErasureRoutesTest extends ApiTest {
     api.post("/v1/erasures", "{'subject': 'a'}");
 
     assertThat(column(api.items("/v1/erasures?limit=2"), "id"))
-        .containsExactly("1", "2", "3", "4", "6");
+        .containsExactly("6", "4", "3", "2", "1");
     assertThat(column(api.items("/v1/erasures?limit=3&state=partial"), "subject"))
-        .containsExactly("c+d", "e", "a");
+        .containsExactly("a", "e", "c+d");
     assertThat(column(api.items("/v1/erasures?limit=1&subject=a"), "state"))
-        .containsExactly("complete", "partial");
+        .containsExactly("partial", "complete");
     assertThat(api.items("/v1/erasures?subject=c%2Bd")).hasSize(1);
   }
 

@@ -1,19 +1,50 @@
 package dev.cenotaph.protocol.config;
 
+import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import dev.cenotaph.protocol.v1.Roll;
+import dev.cenotaph.protocol.v1.Token;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds who holds a bearer token. */
+/** Finds who holds a bearer token: one of the configuration, or of the authority's roll. */
 public final class Grants {
   private static final String SCHEME = "Bearer ";
 
-  private final Map<String, Grant> byHash;
+  private final List<Token> configured;
+  private final @Nullable String store;
+  private Roll roll = Roll.getDefaultInstance();
+  private volatile Map<String, Grant> byHash;
 
   public Grants(List<Grant> grants) {
-    byHash = grants.stream().collect(Collectors.toMap(Grant::tokenSha256, grant -> grant));
+    this(grants, null);
+  }
+
+  /** The grants of a node of this store, or of the authority if that is null. */
+  public Grants(List<Grant> grants, @Nullable String store) {
+    this.store = store;
+    configured = grants.stream().map(Grant::toMessage).toList();
+    byHash = live(configured);
+  }
+
+  /**
+   * The configured tokens and the roll's, revoked ones included. A name in the configuration
+   * replaces the roll's token of that name, so that new keys for a node shut out its old ones.
+   */
+  public static List<Token> merge(List<Token> configured, Roll roll) {
+    Set<String> names = configured.stream().map(Token::getName).collect(toSet());
+    Map<String, Token> byHash = new LinkedHashMap<>();
+    configured.forEach(token -> byHash.put(token.getSha256(), token));
+    roll.getTokensList().stream()
+        .filter(token -> token.getRevokedIn() != 0 || !names.contains(token.getName()))
+        .forEach(token -> byHash.put(token.getSha256(), token));
+    return List.copyOf(byHash.values());
   }
 
   /** The grant behind the value of an {@code Authorization} header. */
@@ -22,5 +53,48 @@ public final class Grants {
       return Optional.empty();
     }
     return Optional.ofNullable(byHash.get(Grant.hash(header.substring(SCHEME.length()).trim())));
+  }
+
+  /** Whether a grant that was authenticated earlier is still in force. */
+  public boolean stands(Grant grant) {
+    return byHash.containsKey(grant.tokenSha256());
+  }
+
+  /** Why the grant is no good on this node, or null if it is. */
+  public @Nullable String limitOf(Grant grant) {
+    return store == null || grant.stores().isEmpty() || grant.stores().contains(store)
+        ? null
+        : "This token is limited to the stores " + grant.stores();
+  }
+
+  /**
+   * Takes in a roll of any age. The newest says which tokens exist, and a revocation in any of them
+   * is never forgotten.
+   */
+  public synchronized void learn(Roll heard) {
+    Roll newest = heard.getVersion() > roll.getVersion() ? heard : roll;
+    Map<String, Token> tokens = new LinkedHashMap<>();
+    newest.getTokensList().forEach(token -> tokens.put(token.getSha256(), token));
+    Stream.concat(roll.getTokensList().stream(), heard.getTokensList().stream())
+        .filter(token -> token.getRevokedIn() != 0)
+        .forEach(
+            revoked ->
+                tokens.merge(
+                    revoked.getSha256(),
+                    revoked,
+                    (one, next) -> one.getRevokedIn() != 0 ? one : next));
+    roll = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
+    byHash = live(merge(configured, roll));
+  }
+
+  /** All that has been learnt. */
+  public synchronized Roll roll() {
+    return roll;
+  }
+
+  private static Map<String, Grant> live(List<Token> tokens) {
+    return tokens.stream()
+        .filter(token -> token.getRevokedIn() == 0)
+        .collect(toUnmodifiableMap(Token::getSha256, Grant::from));
   }
 }

@@ -1,0 +1,68 @@
+package dev.cenotaph.authority.api;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Alert;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.v1.StoreProgress;
+import io.javalin.http.Context;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the alerts that are open. */
+final class AlertRoutes {
+  private final Controls controls;
+
+  record AlertView(
+      String id,
+      String type,
+      String erasureId,
+      String subject,
+      String store,
+      String node,
+      int attempts,
+      String lastError,
+      @Nullable String retryAt,
+      @Nullable String raisedAt) {}
+
+  AlertRoutes(Controls controls) {
+    this.controls = controls;
+  }
+
+  void addTo(Routes routes) {
+    routes.get("/v1/alerts", this::list, Calls.READERS);
+  }
+
+  private void list(Context context) {
+    Calls.allowParameters(context);
+    Bodies.write(context, new Listing<>(Calls.await(controls.read(AlertRoutes::open)), null));
+  }
+
+  private static List<AlertView> open(View view) {
+    return Lists.reverse(view.controls().saved().getAlertsList()).stream()
+        .map(alert -> describe(view, alert))
+        .toList();
+  }
+
+  private static AlertView describe(View view, Alert alert) {
+    StoreProgress none = StoreProgress.getDefaultInstance();
+    StoreProgress progress =
+        view.erasure(alert.getErasureId())
+            .map(erasure -> erasure.getStoresOrDefault(alert.getStore(), none))
+            .orElse(none);
+    return new AlertView(
+        Long.toString(alert.getNumber()),
+        "sweep_failing",
+        Long.toString(alert.getErasureId()),
+        alert.getSubject(),
+        alert.getStore(),
+        alert.getNode(),
+        progress.getAttempts(),
+        progress.getLastError(),
+        Calls.time(progress.getRetryAtMs()),
+        Calls.time(alert.getRaisedAtMs()));
+  }
+}

@@ -1,0 +1,220 @@
+package dev.cenotaph.authority.api;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import dev.cenotaph.authority.api.ErasureView.State;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.Catalog;
+import dev.cenotaph.authority.state.Catalog.Entry;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
+import io.javalin.http.Context;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists and counts requests and erasures. Each read looks at a bounded stretch, because all
+ * look-ups of a node share one loop.
+ *
+ * <p>A cursor is the highest request number and the highest position that are still to be listed.
+ */
+final class ErasureListing {
+  private static final int STRETCH = 8192;
+  private static final int STRETCHES_PER_PAGE = 16;
+
+  private final Controls controls;
+
+  record Item(
+      String id,
+      String subject,
+      @Nullable Long generation,
+      State state,
+      List<String> pendingStores,
+      String requestedBy,
+      @Nullable String requestedAt,
+      @Nullable String ticket,
+      @Nullable String dueAt,
+      boolean atRisk,
+      List<String> holdReasons) {}
+
+  record Counts(long partial, long complete, long held, long cancelled, long atRisk) {}
+
+  /** What is left to list, and what has been found. */
+  private record Search(long request, long position, List<Item> items) {
+    boolean over() {
+      return request == 0 && position == 0;
+    }
+  }
+
+  private record Census(long erasures, Positions unsettled, HoldBook.Numbers requests) {}
+
+  /** Of the open ones in a stretch. */
+  private record Tally(long open, long atRisk) {
+    static Tally ofDueDates(LongStream dueAtMs) {
+      long[] all = dueAtMs.toArray();
+      return new Tally(all.length, LongStream.of(all).filter(State.PARTIAL::atRisk).count());
+    }
+  }
+
+  ErasureListing(Controls controls) {
+    this.controls = controls;
+  }
+
+  void list(Context context) {
+    ErasureFilter filter = ErasureFilter.of(context);
+    int limit = Calls.limit(context);
+    long[] cursor = Calls.cursor(context, 2);
+    Search search = new Search(cursor[0], cursor[1], List.of());
+    if (search.over()) {
+      search = read(view -> new Search(lastRequest(view), view.position(), List.of()));
+    }
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i < STRETCHES_PER_PAGE && items.size() < limit && !search.over(); i++) {
+      Search from = search;
+      int wanted = limit - items.size();
+      int stretch = i == 0 ? wanted : STRETCH;
+      search =
+          read(
+              view ->
+                  from.request > 0
+                      ? requests(view, filter, from, wanted)
+                      : erasures(view.catalog(), filter, from.position, wanted, stretch));
+      items.addAll(search.items);
+    }
+    String next = search.over() ? null : search.request + "-" + search.position;
+    Bodies.write(context, new Listing<>(items, next));
+  }
+
+  void count(Context context) {
+    Calls.allowParameters(context);
+    Census census =
+        read(
+            view ->
+                new Census(
+                    view.catalog().count(),
+                    view.catalog().unsettled(),
+                    view.controls().holds().numbers()));
+    Tally partial = tally(census.unsettled, ErasureListing::dueDatesOfPartial);
+    Tally held = tally(census.requests.waiting(), ErasureListing::dueDatesOfRequests);
+    Bodies.write(
+        context,
+        new Counts(
+            partial.open,
+            census.erasures - partial.open,
+            held.open,
+            census.requests.cancelled().size(),
+            partial.atRisk + held.atRisk));
+  }
+
+  private Tally tally(Positions all, BiFunction<View, Positions, LongStream> dueDates) {
+    Tally total = new Tally(0, 0);
+    for (Positions left = all; !left.isEmpty(); ) {
+      Positions stretch = left.lowest(STRETCH);
+      Tally more = read(view -> Tally.ofDueDates(dueDates.apply(view, stretch)));
+      total = new Tally(total.open + more.open, total.atRisk + more.atRisk);
+      left = left.minus(stretch);
+    }
+    return total;
+  }
+
+  private static LongStream dueDatesOfPartial(View view, Positions positions) {
+    Catalog catalog = view.catalog();
+    return catalog.entries(positions).stream()
+        .filter(entry -> !catalog.isComplete(entry))
+        .mapToLong(entry -> Terms.dueAtMs(entry.intent()));
+  }
+
+  private static LongStream dueDatesOfRequests(View view, Positions numbers) {
+    return numbers.stream().map(n -> view.controls().holds().request(n).orElseThrow().getDueAtMs());
+  }
+
+  private static Search requests(View view, ErasureFilter filter, Search from, int wanted) {
+    HoldBook book = view.controls().holds();
+    Positions left = filter.requests(book).intersect(Positions.range(1, from.request));
+    List<Item> items = new ArrayList<>();
+    long next = 0;
+    long[] numbers = left.highest(STRETCH).stream().toArray();
+    for (int i = numbers.length - 1; i >= 0 && items.size() < wanted; i--) {
+      HeldRequest request = book.request(numbers[i]).orElseThrow();
+      if (filter.matches(State.of(request), request.getAtMs(), request.getDueAtMs())) {
+        items.add(item(request, book));
+      }
+      next = numbers[i] - 1;
+    }
+    return new Search(left.intersect(Positions.range(1, next)).last(), from.position, items);
+  }
+
+  private static Search erasures(
+      Catalog catalog, ErasureFilter filter, long through, int wanted, int most) {
+    Positions left = filter.positions(catalog, through);
+    Positions stretch =
+        filter.ticket().isEmpty()
+            ? left.highest(most)
+            : catalog.under(filter.ticket(), left.last(), most);
+    long next = stretch.size() < most ? 0 : stretch.lowest(1).last() - 1;
+    List<Item> items = new ArrayList<>();
+    for (Entry entry : Lists.reverse(catalog.entries(stretch.intersect(left)))) {
+      State state = State.of(catalog.isComplete(entry));
+      if (filter.matches(state, entry.intent().getAtMs(), Terms.dueAtMs(entry.intent()))) {
+        if (items.size() == wanted) {
+          next = entry.id();
+          break;
+        }
+        items.add(item(entry, state, catalog));
+      }
+    }
+    return new Search(0, left.intersect(Positions.range(1, next)).last(), items);
+  }
+
+  private static Item item(Entry entry, State state, Catalog catalog) {
+    long dueAtMs = Terms.dueAtMs(entry.intent());
+    return new Item(
+        Long.toString(entry.id()),
+        entry.subject(),
+        entry.generation(),
+        state,
+        catalog.pendingStores(entry),
+        entry.intent().getBy(),
+        Calls.time(entry.intent().getAtMs()),
+        Strings.emptyToNull(entry.intent().getTicket()),
+        Calls.time(dueAtMs),
+        state.atRisk(dueAtMs),
+        List.of());
+  }
+
+  private static Item item(HeldRequest request, HoldBook book) {
+    State state = State.of(request);
+    return new Item(
+        HoldBook.requestId(request.getNumber()),
+        request.getSubject(),
+        null,
+        state,
+        List.of(),
+        request.getBy(),
+        Calls.time(request.getAtMs()),
+        Strings.emptyToNull(request.getTicket()),
+        Calls.time(request.getDueAtMs()),
+        state.atRisk(request.getDueAtMs()),
+        state == State.HELD
+            ? book.activeOn(request.getSubject()).stream().map(Hold::getReason).toList()
+            : List.of());
+  }
+
+  private static long lastRequest(View view) {
+    return view.controls().holds().numbers().requests();
+  }
+
+  private <T> T read(Function<View, T> reader) {
+    return Calls.await(controls.read(reader));
+  }
+}

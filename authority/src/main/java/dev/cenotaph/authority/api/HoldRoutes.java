@@ -1,0 +1,115 @@
+package dev.cenotaph.authority.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.config.Role;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Places, lists and lifts legal holds. */
+final class HoldRoutes {
+  private final Authority authority;
+  private final Controls controls;
+
+  record Request(@Nullable Object subject, @Nullable String reason, @Nullable String expiresAt) {}
+
+  HoldRoutes(Authority authority) {
+    this.authority = authority;
+    controls = authority.controls();
+  }
+
+  void addTo(Routes routes) {
+    routes.post("/v1/holds", this::place, Role.OPERATOR);
+    routes.get("/v1/holds", this::list, Calls.READERS);
+    routes.get(
+        "/v1/holds/{id}", context -> Bodies.write(context, find(id(context))), Calls.READERS);
+    routes.post("/v1/holds/{id}/lift", this::lift, Role.OPERATOR);
+  }
+
+  private void place(Context context) throws IOException {
+    Request request = Bodies.read(context, Request.class);
+    Hold hold =
+        Hold.newBuilder()
+            .setSubject(Fields.subject("\"subject\"", request.subject()))
+            .setReason(Fields.reason(request.reason()))
+            .setExpiresAtMs(Fields.epochMs("expires_at", request.expiresAt()))
+            .build();
+    checkArgument(
+        request.expiresAt() == null || hold.getExpiresAtMs() > System.currentTimeMillis(),
+        "\"expires_at\" has passed; leave it out for a hold that lasts until it is lifted");
+    long number;
+    try {
+      number = change(context, Control.newBuilder().setPlace(hold));
+    } catch (ConflictException e) {
+      boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();
+      throw new Problem(409, e.getMessage()).with("reason", erased ? "erased" : "refused");
+    }
+    Bodies.write(context.status(201).header("Location", "/v1/holds/" + number), find(number));
+  }
+
+  private void lift(Context context) {
+    long number = id(context);
+    find(number);
+    Bodies.write(context, find(change(context, Control.newBuilder().setLift(number))));
+  }
+
+  private void list(Context context) {
+    Calls.allowParameters(context, "subject", "state", "cursor", "limit");
+    String state = Objects.requireNonNullElse(context.queryParam("state"), "active");
+    checkArgument(state.matches("active|all"), "The state must be active or all");
+    String subject = Calls.subjectFilter(context);
+    long cursor = Calls.cursor(context, 1)[0];
+    int limit = Calls.limit(context);
+    Bodies.write(
+        context,
+        Calls.await(
+            controls.read(
+                view -> {
+                  HoldBook book = view.controls().holds();
+                  Positions all = Positions.range(1, book.numbers().holds());
+                  Positions left =
+                      (state.equals("all") ? all : book.numbers().active())
+                          .intersect(subject.isEmpty() ? all : book.holdsOf(subject))
+                          .intersect(cursor == 0 ? all : Positions.range(1, cursor));
+                  return page(book, left, limit);
+                })));
+  }
+
+  private static Listing<HoldView> page(HoldBook book, Positions left, int limit) {
+    Positions page = left.highest(limit);
+    long next = left.minus(page).last();
+    List<HoldView> items =
+        page.stream().mapToObj(number -> HoldView.of(book.hold(number).orElseThrow())).toList();
+    return new Listing<>(Lists.reverse(items), next == 0 ? null : Long.toString(next));
+  }
+
+  private long change(Context context, Control.Builder control) {
+    return Calls.await(controls.change(control, Routes.caller(context).name())).getNumber();
+  }
+
+  private static long id(Context context) {
+    return Objects.requireNonNullElse(Longs.tryParse(context.pathParam("id")), 0L);
+  }
+
+  private HoldView find(long number) {
+    return Calls.await(controls.read(view -> view.controls().holds().hold(number)))
+        .map(HoldView::of)
+        .orElseThrow(() -> new Problem(404, "No hold has this id"));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.cenotaph.authority.api;
+
+import com.google.common.base.Strings;
+import dev.cenotaph.authority.state.v1.Hold;
+import org.jspecify.annotations.Nullable;
+
+/** A legal hold as the HTTP API shows it. */
+record HoldView(
+    String id,
+    String subject,
+    String reason,
+    String state,
+    String placedBy,
+    @Nullable String placedAt,
+    @Nullable String expiresAt,
+    @Nullable String endedBy,
+    @Nullable String endedAt,
+    @Nullable String startedErasureId) {
+
+  static HoldView of(Hold hold) {
+    return new HoldView(
+        Long.toString(hold.getNumber()),
+        hold.getSubject(),
+        hold.getReason(),
+        hold.getEndedAtMs() == 0 ? "active" : hold.getExpired() ? "expired" : "lifted",
+        hold.getPlacedBy(),
+        Calls.time(hold.getPlacedAtMs()),
+        Calls.time(hold.getExpiresAtMs()),
+        Strings.emptyToNull(hold.getEndedBy()),
+        Calls.time(hold.getEndedAtMs()),
+        hold.getStartedErasure() == 0 ? null : Long.toString(hold.getStartedErasure()));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.cenotaph.authority.api;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.v1.SubjectState;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what erasing some subjects would remove, and points out what looks like a mistake. */
+final class Previews {
+  private static final long COUNT_TIMEOUT_S = 5;
+  private static final int SUBJECTS_PER_CALL = 1000;
+  private static final int SUBJECTS_AT_ONCE = 32;
+  private static final long LARGE_ROWS = 10_000;
+  private static final Count LATE = new Count(null, "No answer in time");
+
+  private final Controls controls;
+  private final RegisteredStores stores;
+
+  record Request(@Nullable List<Object> subjects) {}
+
+  record Preview(
+      String subject,
+      long generation,
+      boolean erased,
+      boolean held,
+      long rows,
+      Map<String, Count> stores,
+      List<String> warnings) {}
+
+  /** A store's rows, or why it could not count them. */
+  record Count(@Nullable Long rows, @Nullable String error) {}
+
+  Previews(Controls controls, RegisteredStores stores) {
+    this.controls = controls;
+    this.stores = stores;
+  }
+
+  void addTo(Routes routes) {
+    routes.get(
+        "/v1/subjects/{subject}/preview",
+        context -> Bodies.write(context, preview(List.of(Calls.subject(context))).get(0)),
+        Calls.READERS);
+    routes.post("/v1/previews", this::batch, Calls.READERS);
+  }
+
+  private void batch(Context context) throws IOException {
+    Request request = Bodies.read(context, Request.class);
+    List<String> subjects = Fields.subjects(request.subjects(), SUBJECTS_PER_CALL);
+    Bodies.write(context, new Listing<>(preview(subjects), null));
+  }
+
+  private List<Preview> preview(List<String> subjects) {
+    List<String> names = stores.names();
+    // A store that has kept the call waiting once is not waited for again.
+    Set<String> silent = new HashSet<>();
+    List<Preview> previews = new ArrayList<>();
+    for (List<String> window : Lists.partition(subjects, SUBJECTS_AT_ONCE)) {
+      Map<String, Map<String, CompletableFuture<Count>>> asked =
+          Maps.toMap(window, subject -> Maps.toMap(names, store -> count(store, subject, silent)));
+      for (String subject : window) {
+        Map<String, Count> counts =
+            ImmutableMap.copyOf(
+                Maps.transformValues(
+                    Objects.requireNonNull(asked.get(subject)), CompletableFuture::join));
+        silent.addAll(Maps.filterValues(counts, LATE::equals).keySet());
+        previews.add(Calls.await(controls.read(view -> judge(view, subject, counts))));
+      }
+    }
+    return previews;
+  }
+
+  private CompletableFuture<Count> count(String store, String subject, Set<String> silent) {
+    return silent.contains(store)
+        ? CompletableFuture.completedFuture(LATE)
+        : stores
+            .ask(store, client -> client.count(subject))
+            .thenApply(rows -> new Count(rows, null))
+            .exceptionally(failure -> new Count(null, RegisteredStores.explain(failure)))
+            .completeOnTimeout(LATE, COUNT_TIMEOUT_S, TimeUnit.SECONDS);
+  }
+
+  private static Preview judge(View view, String subject, Map<String, Count> counts) {
+    SubjectState state = view.subject(subject);
+    boolean held = !view.controls().holds().activeOn(subject).isEmpty();
+    long rows = counts.values().stream().mapToLong(c -> c.rows == null ? 0 : c.rows).sum();
+    List<String> warnings = new ArrayList<>();
+    if (counts.values().stream().anyMatch(count -> count.rows == null)) {
+      warnings.add("uncounted");
+    } else if (rows == 0 && !state.getErased()) {
+      warnings.add("not_found");
+    }
+    if (rows >= LARGE_ROWS) {
+      warnings.add("large");
+    }
+    if (held) {
+      warnings.add("held");
+    }
+    return new Preview(
+        subject, state.getGeneration(), state.getErased(), held, rows, counts, warnings);
+  }
+}

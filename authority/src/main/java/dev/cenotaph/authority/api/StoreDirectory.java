@@ -1,0 +1,59 @@
+package dev.cenotaph.authority.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.client.ClientOptions;
+import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Channels;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Where each store is: in this node's configuration, or else as it was registered while the cluster
+ * ran. It holds the connections, which use this node's token.
+ */
+final class StoreDirectory implements AutoCloseable {
+  private final NodeConfig config;
+  private final Controls controls;
+  private final Map<ClusterMap, CenotaphClient> clients = new ConcurrentHashMap<>();
+
+  StoreDirectory(NodeConfig config, Controls controls) {
+    this.config = config;
+    this.controls = controls;
+  }
+
+  Optional<StoreSpec> spec(String store) {
+    return mapOf(store).map(map -> map.store(store));
+  }
+
+  /** Throws {@link IllegalArgumentException} if this node has no address for the store. */
+  StoreClient open(String store) {
+    return clients
+        .computeIfAbsent(
+            mapOf(store).orElse(config.cluster()),
+            map -> new CenotaphClient(map, at -> Channels.peer(config, at), ClientOptions.DEFAULT))
+        .store(store);
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(CenotaphClient::close);
+  }
+
+  private Optional<ClusterMap> mapOf(String store) {
+    if (config.cluster().stores().stream().anyMatch(spec -> spec.name().equals(store))) {
+      return Optional.of(config.cluster());
+    }
+    return controls
+        .peek(view -> view.controls().saved().getNewcomersOrDefault(store, ""))
+        .filter(json -> !json.isEmpty())
+        .map(json -> Json.parse(json.getBytes(UTF_8), ClusterMap.class));
+  }
+}

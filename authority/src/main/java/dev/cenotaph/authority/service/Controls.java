@@ -1,0 +1,155 @@
+package dev.cenotaph.authority.service;
+
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Newcomer;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to holds, tokens and the other controls. Calls throw and fail as {@link Authority}'s do,
+ * and the caller has checked the syntax of what it passes.
+ *
+ * <p>The leader also ends the holds that expire, and copies to the audit log any events that their
+ * own requests did not. Both follow from the replicated state alone, so a new leader carries on.
+ */
+public final class Controls {
+  private static final Duration CHORES = Duration.ofMillis(250);
+  private static final int EVENTS_AT_ONCE = 256;
+
+  private final Loop loop;
+  private final Replica replica;
+  private final Access access;
+  private final AtomicBoolean choresPlanned = new AtomicBoolean();
+  private volatile @Nullable Function<Event, CompletableFuture<Void>> audit;
+
+  Controls(Loop loop, Replica replica, Access access) {
+    this.loop = loop;
+    this.replica = replica;
+    this.access = access;
+    replica.state().watch(this::planChores);
+  }
+
+  /** Names the audit log, which must store an event once however often it is given it. */
+  public void auditTo(Function<Event, CompletableFuture<Void>> log) {
+    audit = log;
+    planChores();
+  }
+
+  /** Applies a control once, and answers when a majority has it and the audit log shows it. */
+  public CompletableFuture<Outcome> change(Control.Builder control, String by) {
+    control.setOnce(UUID.randomUUID().toString());
+    return access.acknowledge(of(control).setBy(by).build()).thenCompose(this::onceAudited);
+  }
+
+  /** Like {@link Authority#register}, for a store that the nodes' configuration lacks. */
+  public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, String by) {
+    Change.Builder change = Bootstrap.registration(store.name(), store.shards(), by).toBuilder();
+    change.getRegisterBuilder().setNewcomer(newcomer);
+    return access.acknowledge(change.build()).thenAccept(outcome -> {});
+  }
+
+  public CompletableFuture<Void> delivered(Deliveries more) {
+    return commit(Control.newBuilder().setDelivered(more), "");
+  }
+
+  /** Reads all that was acknowledged before the call. The reader must be quick. */
+  public <T> CompletableFuture<T> read(Function<View, T> reader) {
+    return access.read(reader);
+  }
+
+  /** Reads this node's own state, which may be behind or not yet acknowledged. */
+  public <T> Optional<T> peek(Function<View, T> reader) {
+    return replica.read(reader);
+  }
+
+  public boolean leads() {
+    return access.ready() && replica.group().leads();
+  }
+
+  /** Gives the result once every event so far is in the audit log. */
+  <T> CompletableFuture<T> onceAudited(T result) {
+    return audit == null
+        ? CompletableFuture.completedFuture(result)
+        : read(view -> view.controls().saved().getEvents())
+            .thenCompose(this::auditThrough)
+            .thenApply(done -> result);
+  }
+
+  private CompletableFuture<Void> auditThrough(long number) {
+    return read(view -> {
+          long audited = view.controls().saved().getAudited();
+          return view.controls()
+              .events(Positions.range(audited + 1, number).lowest(EVENTS_AT_ONCE));
+        })
+        .thenCompose(events -> copy(events, number));
+  }
+
+  private CompletableFuture<Void> copy(List<Event> events, long through) {
+    Function<Event, CompletableFuture<Void>> log = audit;
+    if (events.isEmpty() || log == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long last = events.get(events.size() - 1).getNumber();
+    return CompletableFuture.allOf(events.stream().map(log).toArray(CompletableFuture<?>[]::new))
+        .thenCompose(copied -> commit(Control.newBuilder().setAudited(last), ""))
+        .thenCompose(
+            saved ->
+                last < through ? auditThrough(through) : CompletableFuture.completedFuture(null));
+  }
+
+  private void planChores() {
+    // Not through the replica: a node that is still catching up must plan for when it has.
+    boolean any = replica.state().read(view -> expiryMs(view) != 0 || unaudited(view)).orElse(true);
+    if (any && !choresPlanned.getAndSet(true)) {
+      loop.schedule(CHORES, this::doChores);
+    }
+  }
+
+  private void doChores() {
+    CompletableFuture<?> work = CompletableFuture.completedFuture(null);
+    if (leads()) {
+      long expiryMs = peek(Controls::expiryMs).orElse(0L);
+      if (expiryMs != 0 && expiryMs <= loop.epochMillis()) {
+        work = commit(Control.newBuilder().setExpire(true), "expiry");
+      } else if (peek(this::unaudited).orElse(false)) {
+        work = onceAudited(true);
+      }
+    }
+    work.whenComplete(
+        (done, failure) -> {
+          choresPlanned.set(false);
+          planChores();
+        });
+  }
+
+  private boolean unaudited(View view) {
+    return audit != null
+        && view.controls().saved().getAudited() < view.controls().saved().getEvents();
+  }
+
+  private CompletableFuture<Void> commit(Control.Builder control, String by) {
+    return access.commit(of(control).setBy(by).build()).thenAccept(outcome -> {});
+  }
+
+  private static long expiryMs(View view) {
+    return view.controls().holds().nextExpiryMs();
+  }
+
+  private static Change.Builder of(Control.Builder control) {
+    return Change.newBuilder().setControl(control);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Alert;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.v1.SweepReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Raises an alert for an erasure that keeps failing on a node, and clears it when it passes. */
+final class AlertLedger {
+  /** About 13 seconds of back-off. */
+  private static final int FAILURES = 8;
+
+  /** When a whole engine fails, more alerts would say nothing new. */
+  private static final int ALERTS_PER_NODE = 100;
+
+  private final List<Alert> open;
+  private final Events events;
+  private final Records records;
+  private final FenceLog log;
+
+  AlertLedger(List<Alert> saved, Events events, Records records, FenceLog log) {
+    this.open = new ArrayList<>(saved);
+    this.events = events;
+    this.records = records;
+    this.log = log;
+  }
+
+  /** Oldest first. */
+  List<Alert> open() {
+    return List.copyOf(open);
+  }
+
+  /** Takes in a receipt's reports, which the records and {@code node} already include. */
+  void reported(Member member, NodeState node, List<SweepReport> reports, long atMs) {
+    Predicate<Alert> here = alert -> alert.getNode().equals(member.name());
+    clear(here.and(alert -> node.confirmed().contains(alert.getErasureId())), atMs);
+    for (SweepReport report : reports) {
+      long position = report.getPosition();
+      if (report.getFailedAttempts() == 0 || position < 1 || position > log.position()) {
+        continue;
+      }
+      List<Long> raised = open.stream().filter(here).map(Alert::getErasureId).toList();
+      if (raised.size() == ALERTS_PER_NODE) {
+        return;
+      }
+      if (!raised.contains(position)
+          && records.report(member.number(), position).getFailedAttempts() >= FAILURES
+          && !node.confirmed().contains(position)) {
+        Alert.Builder alert =
+            Alert.newBuilder()
+                .setNumber(events.count() + 1)
+                .setErasureId(position)
+                .setSubject(log.get(position).getSubject())
+                .setStore(member.store().getStore())
+                .setNode(member.name())
+                .setRaisedAtMs(atMs);
+        events.add(event("alert_raised", alert.build(), atMs));
+        open.add(alert.build());
+      }
+    }
+  }
+
+  void retired(String store, long atMs) {
+    clear(alert -> alert.getStore().equals(store), atMs);
+  }
+
+  private void clear(Predicate<Alert> over, long atMs) {
+    open.stream().filter(over).forEach(alert -> events.add(event("alert_cleared", alert, atMs)));
+    open.removeIf(over);
+  }
+
+  private static Event.Builder event(String type, Alert alert, long atMs) {
+    return Events.of(type, Intent.newBuilder().setBy(alert.getNode()).setAtMs(atMs).build())
+        .setSubject(alert.getSubject())
+        .setStore(alert.getStore())
+        .putDetails("alert_id", Long.toString(alert.getNumber()))
+        .putDetails("alert_type", "sweep_failing")
+        .putDetails("erasure_id", Long.toString(alert.getErasureId()))
+        .putDetails("node", alert.getNode());
+  }
+}

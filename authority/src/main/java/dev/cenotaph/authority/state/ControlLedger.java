@@ -1,0 +1,179 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.ControlRecords.Index;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.SavedControls;
+import dev.cenotaph.authority.storage.Table;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.PositionSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies operators' controls, by handing each to the ledger of its concern. */
+final class ControlLedger {
+  /**
+   * What the controls may do to the rest of the state.
+   *
+   * @param append adds entries to the fence log
+   * @param revise raises the revision, and gives it
+   */
+  record Host(
+      FenceLog log, Orders orders, BiConsumer<List<Fence>, Intent> append, LongSupplier revise) {}
+
+  private final Host host;
+  private final ControlRecords records;
+  private final Events events;
+  private final HoldLedger holds;
+  private final TokenLedger tokens;
+  private final AlertLedger alerts;
+  private final Map<String, Deliveries> deliveries = new TreeMap<>();
+  private final Map<String, String> newcomers;
+  private long audited;
+  private long reopenings;
+  private long recoveredIn;
+
+  /** Null after a change. One that writes an event need not say so. */
+  private @Nullable ControlView view;
+
+  ControlLedger(SavedControls saved, Table table, Host host) {
+    this.host = host;
+    records = new ControlRecords(table);
+    events = new Events(records, saved.getEvents());
+    holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
+    tokens = new TokenLedger(saved.getRoll(), events);
+    alerts = new AlertLedger(saved.getAlertsList(), events, new Records(table), host.log);
+    saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
+    newcomers = new TreeMap<>(saved.getNewcomersMap());
+    audited = saved.getAudited();
+    reopenings = saved.getReopenings();
+    recoveredIn = saved.getRecoveredIn();
+  }
+
+  HoldLedger holds() {
+    return holds;
+  }
+
+  AlertLedger alerts() {
+    return alerts;
+  }
+
+  ControlView view() {
+    if (view == null || view.saved().getEvents() != events.count()) {
+      SavedControls rest =
+          SavedControls.newBuilder()
+              .setRoll(tokens.roll())
+              .addAllAlerts(alerts.open())
+              .setEvents(events.count())
+              .setAudited(audited)
+              .setReopenings(reopenings)
+              .addAllDeliveries(deliveries.values())
+              .putAllNewcomers(newcomers)
+              .setRecoveredIn(recoveredIn)
+              .build();
+      view = new ControlView(records, holds.book(), rest);
+    }
+    return view;
+  }
+
+  Outcome.Builder apply(Control control, Registry registry, Intent intent) {
+    view = null;
+    if (control.getOnce().isEmpty()) {
+      return dispatch(control, registry, intent);
+    }
+    Optional<Outcome> earlier = records.outcome(control.getOnce());
+    if (earlier.isPresent()) {
+      return earlier.get().toBuilder();
+    }
+    Outcome.Builder outcome = dispatch(control, registry, intent);
+    records.put(control.getOnce(), outcome.build());
+    return outcome;
+  }
+
+  /** Takes in the entries that now end the fence log. */
+  void appended(List<Fence> fences, Intent intent) {
+    long position = host.log.position() - fences.size();
+    if (!intent.getTicket().isEmpty()) {
+      records.index(
+          Index.ERASURES_BY_TICKET, intent.getTicket(), position + 1, host.log.position());
+    }
+    for (Fence fence : fences) {
+      position++;
+      if (!Generations.isTombstone(fence.getGeneration())) {
+        reopenings++;
+        view = null;
+      } else if (holds.isHeld(fence.getSubject())) {
+        holds.overtaken(fence.getSubject(), position, intent);
+      }
+    }
+  }
+
+  /** Takes in a store that has just entered the registry. */
+  void registered(Register request, Intent intent, long revision) {
+    if (request.hasNewcomer()) {
+      newcomers.put(request.getStore(), request.getNewcomer().getMapJson());
+      tokens.add(request.getNewcomer().getNodeTokensList(), intent, revision);
+      view = null;
+    }
+  }
+
+  void recovered(Intent intent, long revision) {
+    recoveredIn = revision;
+    tokens.leap(revision);
+    holds.stopExpiries(intent);
+    view = null;
+  }
+
+  private Outcome.Builder dispatch(Control control, Registry registry, Intent intent) {
+    Control.KindCase kind = control.getKindCase();
+    boolean progress = kind == Control.KindCase.AUDITED || kind == Control.KindCase.DELIVERED;
+    long revision = progress ? 0 : host.revise.getAsLong();
+    return switch (kind) {
+      case PLACE -> holds.place(control.getPlace(), intent);
+      case LIFT -> holds.lift(control.getLift(), intent);
+      case CANCEL -> holds.cancel(control.getCancel(), intent, revision);
+      case EXPIRE -> {
+        holds.expire(intent);
+        yield Outcome.newBuilder();
+      }
+      case CREATE_TOKEN -> tokens.create(control.getCreateToken(), intent, revision);
+      case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision);
+      case SWEEPS ->
+          new SweepOrders(host.orders, events).apply(control.getSweeps(), registry, intent);
+      case AUDITED -> {
+        audited = Math.max(audited, control.getAudited());
+        yield Outcome.newBuilder();
+      }
+      case DELIVERED -> {
+        Deliveries more = control.getDelivered();
+        deliveries.merge(more.getEndpoint(), more, ControlLedger::union);
+        yield Outcome.newBuilder();
+      }
+      case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
+    };
+  }
+
+  private static Deliveries union(Deliveries old, Deliveries more) {
+    return more.toBuilder()
+        .setAcknowledged(union(old.getAcknowledged(), more.getAcknowledged()))
+        .setCompleted(union(old.getCompleted(), more.getCompleted()))
+        .setEvents(union(old.getEvents(), more.getEvents()))
+        .setLapses(union(old.getLapses(), more.getLapses()))
+        .build();
+  }
+
+  private static PositionSet union(PositionSet one, PositionSet other) {
+    return Positions.from(one).plus(Positions.from(other)).toMessage();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.cenotaph.authority.state;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Parser;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.storage.Table;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Positions;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * Holds, held requests, events and their indexes, in the table that {@link Records} uses. Their
+ * kinds are capital letters, so that the two never meet.
+ */
+final class ControlRecords {
+  private static final byte HOLD = 'H';
+  private static final byte REQUEST = 'R';
+  private static final byte EVENT = 'E';
+  private static final byte OUTCOME = 'O';
+
+  /** Finds ranges of numbers by a text, newest first. */
+  enum Index {
+    HOLDS_BY_SUBJECT('A'),
+    REQUESTS_BY_SUBJECT('B'),
+    REQUESTS_BY_TICKET('C'),
+    ERASURES_BY_TICKET('D');
+
+    private final byte kind;
+
+    Index(char kind) {
+      this.kind = (byte) kind;
+    }
+  }
+
+  private final Table table;
+
+  ControlRecords(Table table) {
+    this.table = table;
+  }
+
+  void put(Hold hold) {
+    table.put(Records.key(HOLD, 0, hold.getNumber()), hold.toByteArray());
+  }
+
+  void put(HeldRequest request) {
+    table.put(Records.key(REQUEST, 0, request.getNumber()), request.toByteArray());
+  }
+
+  void put(Event event) {
+    table.put(Records.key(EVENT, 0, event.getNumber()), event.toByteArray());
+  }
+
+  void put(String once, Outcome outcome) {
+    table.put(prefix(OUTCOME, once), outcome.toByteArray());
+  }
+
+  Hold hold(long number) {
+    return get(HOLD, number, Hold.parser());
+  }
+
+  HeldRequest request(long number) {
+    return get(REQUEST, number, HeldRequest.parser());
+  }
+
+  Event event(long number) {
+    return get(EVENT, number, Event.parser());
+  }
+
+  Optional<Outcome> outcome(String once) {
+    return Optional.ofNullable(table.get(prefix(OUTCOME, once)))
+        .map(value -> Io.call(() -> Outcome.parseFrom(value)));
+  }
+
+  void index(Index index, String text, long first, long last) {
+    table.put(
+        Bytes.concat(prefix(index.kind, text), Longs.toByteArray(~first)), Longs.toByteArray(last));
+  }
+
+  /** The highest numbers under a text that are at most {@code through}, up to a limit. */
+  Positions find(Index index, String text, long through, int limit) {
+    byte[] prefix = prefix(index.kind, text);
+    List<Long> found = new ArrayList<>();
+    table.scan(
+        Bytes.concat(prefix, Longs.toByteArray(~through)),
+        (key, value) -> {
+          if (key.length != prefix.length + Long.BYTES
+              || !Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)) {
+            return false;
+          }
+          long first = ~ByteBuffer.wrap(key).getLong(prefix.length);
+          long last = Math.min(through, Longs.fromByteArray(value));
+          LongStream.iterate(last, at -> at >= first, at -> at - 1)
+              .limit(limit - found.size())
+              .forEach(found::add);
+          return found.size() < limit;
+        });
+    return Positions.of(Longs.toArray(found));
+  }
+
+  private <T> T get(byte kind, long number, Parser<T> parser) {
+    byte[] value = table.get(Records.key(kind, 0, number));
+    checkState(value != null, "The table lacks record %s of kind %s", number, (char) kind);
+    return Io.call(() -> parser.parseFrom(value));
+  }
+
+  /** No text holds a zero byte, so none is a prefix of another. */
+  private static byte[] prefix(byte kind, String text) {
+    return Bytes.concat(new byte[] {kind}, text.getBytes(UTF_8), new byte[1]);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Intent;
+
+/**
+ * Numbers and saves what the controls do. An event is part of the command that it describes, so
+ * there is no act without its record, and no record of an act that was refused.
+ */
+final class Events {
+  private final ControlRecords records;
+  private long count;
+
+  Events(ControlRecords records, long count) {
+    this.records = records;
+    this.count = count;
+  }
+
+  static Event.Builder of(String type, Intent intent) {
+    return Event.newBuilder().setType(type).setBy(intent.getBy()).setAtMs(intent.getAtMs());
+  }
+
+  /** Gives the event's number. */
+  long add(Event.Builder event) {
+    records.put(event.setNumber(++count).build());
+    return count;
+  }
+
+  long count() {
+    return count;
+  }
+}

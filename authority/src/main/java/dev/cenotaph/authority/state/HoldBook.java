@@ -1,0 +1,108 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.ControlRecords.Index;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.SavedHolds;
+import dev.cenotaph.core.Positions;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The holds and held requests of one {@link View}. The table may have moved on, so an ending that
+ * the view does not know of is hidden: it could name a tombstone that is not yet acknowledged.
+ */
+public final class HoldBook {
+  public static final String TOO_LATE_TO_CANCEL =
+      "The subject is already erased, which cannot be undone; only a held request can be cancelled";
+
+  /** Far more than one subject or ticket has had, and few enough to read at once. */
+  private static final int MOST_FOUND = 100_000;
+
+  /**
+   * Holds and requests are each numbered from 1.
+   *
+   * @param active the holds in force
+   * @param waiting the requests that have neither started nor been cancelled
+   */
+  public record Numbers(
+      long holds, long requests, Positions active, Positions waiting, Positions cancelled) {}
+
+  private final ControlRecords records;
+  private final Numbers numbers;
+  private final long nextExpiryMs;
+
+  HoldBook(ControlRecords records, Numbers numbers, long nextExpiryMs) {
+    this.records = records;
+    this.numbers = numbers;
+    this.nextExpiryMs = nextExpiryMs;
+  }
+
+  /** A held request's id, which cannot be taken for an erasure's. */
+  public static String requestId(long number) {
+    return "h" + number;
+  }
+
+  public Numbers numbers() {
+    return numbers;
+  }
+
+  /** When the next hold expires, or 0 if none will. */
+  public long nextExpiryMs() {
+    return nextExpiryMs;
+  }
+
+  public Optional<Hold> hold(long number) {
+    if (number < 1 || number > numbers.holds) {
+      return Optional.empty();
+    }
+    Hold.Builder hold = records.hold(number).toBuilder();
+    if (numbers.active.contains(number)) {
+      hold.clearEndedBy().clearEndedAtMs().clearExpired().clearStartedErasure();
+    }
+    return Optional.of(hold.build());
+  }
+
+  public Optional<HeldRequest> request(long number) {
+    if (number < 1 || number > numbers.requests) {
+      return Optional.empty();
+    }
+    HeldRequest.Builder request = records.request(number).toBuilder();
+    if (numbers.waiting.contains(number)) {
+      request.clearErasureId().clearCancelledBy().clearCancelledAtMs().clearCancelledRevision();
+    }
+    return Optional.of(request.build());
+  }
+
+  /** The holds in force on a subject, oldest first. */
+  public List<Hold> activeOn(String subject) {
+    return numbers.active.isEmpty()
+        ? List.of()
+        : holdsOf(subject).stream()
+            .filter(numbers.active::contains)
+            .mapToObj(number -> hold(number).orElseThrow())
+            .toList();
+  }
+
+  public Positions holdsOf(String subject) {
+    return records.find(Index.HOLDS_BY_SUBJECT, subject, numbers.holds, MOST_FOUND);
+  }
+
+  public Positions requestsOf(String subject) {
+    return records.find(Index.REQUESTS_BY_SUBJECT, subject, numbers.requests, MOST_FOUND);
+  }
+
+  public Positions requestsUnder(String ticket) {
+    return records.find(Index.REQUESTS_BY_TICKET, ticket, numbers.requests, MOST_FOUND);
+  }
+
+  SavedHolds toMessage() {
+    return SavedHolds.newBuilder()
+        .setHolds(numbers.holds)
+        .setRequests(numbers.requests)
+        .setActive(numbers.active.toMessage())
+        .setWaiting(numbers.waiting.toMessage())
+        .setCancelled(numbers.cancelled.toMessage())
+        .build();
+  }
+}

@@ -1,0 +1,285 @@
+package dev.cenotaph.authority.state;
+
+import static dev.cenotaph.authority.state.FenceState.conflict;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.cenotaph.authority.state.ControlRecords.Index;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.SavedHolds;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+
+/**
+ * Applies legal holds, and the requests that wait for them. Holds and tombstones are decided in the
+ * same log, so whichever comes first wins: a hold turns the erasure into a waiting request, and a
+ * tombstone refuses the hold.
+ */
+final class HoldLedger {
+  static final int HOLDS_PER_SUBJECT = 100;
+  private static final int MAX_ACTIVE = 100_000;
+  private static final int EXPIRIES_PER_COMMAND = 1000;
+
+  private final ControlRecords records;
+  private final Events events;
+  private final FenceLog log;
+  private final BiConsumer<List<Fence>, Intent> append;
+  private final ListMultimap<String, Hold> activeBySubject = ArrayListMultimap.create();
+  private final NavigableSet<Hold> expiring =
+      new TreeSet<>(
+          Comparator.comparingLong(Hold::getExpiresAtMs).thenComparingLong(Hold::getNumber));
+  private final Map<String, Long> waitingBySubject = new HashMap<>();
+
+  /** The revision at which each subject's request was last cancelled. */
+  private final Map<String, Long> cancellations = new HashMap<>();
+
+  private long holds;
+  private long requests;
+  private Positions active;
+  private Positions waiting;
+  private Positions cancelled;
+
+  HoldLedger(
+      SavedHolds saved,
+      ControlRecords records,
+      Events events,
+      FenceLog log,
+      BiConsumer<List<Fence>, Intent> append) {
+    this.records = records;
+    this.events = events;
+    this.log = log;
+    this.append = append;
+    holds = saved.getHolds();
+    requests = saved.getRequests();
+    active = Positions.from(saved.getActive());
+    waiting = Positions.from(saved.getWaiting());
+    cancelled = Positions.from(saved.getCancelled());
+    active.stream().mapToObj(records::hold).forEach(this::remember);
+    waiting.stream().forEach(n -> waitingBySubject.put(records.request(n).getSubject(), n));
+    cancelled.stream()
+        .mapToObj(records::request)
+        .forEach(old -> cancellations.put(old.getSubject(), old.getCancelledRevision()));
+  }
+
+  HoldBook book() {
+    long nextExpiryMs = expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
+    return new HoldBook(
+        records, new HoldBook.Numbers(holds, requests, active, waiting, cancelled), nextExpiryMs);
+  }
+
+  boolean isHeld(String subject) {
+    return activeBySubject.containsKey(subject);
+  }
+
+  boolean cancelledAfter(String subject, long revision) {
+    return cancellations.getOrDefault(subject, 0L) > revision;
+  }
+
+  Outcome.Builder place(Hold wanted, Intent intent) {
+    String subject = wanted.getSubject();
+    if (Generations.isTombstone(log.generation(subject))) {
+      return conflict("The subject is already erased, which cannot be undone; no hold was placed");
+    }
+    List<Hold> others = activeBySubject.get(subject);
+    for (Hold same : others) {
+      if (same.getReason().equals(wanted.getReason())
+          && same.getExpiresAtMs() == wanted.getExpiresAtMs()) {
+        return Outcome.newBuilder().setNumber(same.getNumber());
+      }
+    }
+    if (others.size() == HOLDS_PER_SUBJECT || activeBySubject.size() == MAX_ACTIVE) {
+      return conflict(
+          "There can be %d holds on a subject and %d in all; lift one first"
+              .formatted(HOLDS_PER_SUBJECT, MAX_ACTIVE));
+    }
+    Hold hold =
+        wanted.toBuilder()
+            .setNumber(++holds)
+            .setPlacedBy(intent.getBy())
+            .setPlacedAtMs(intent.getAtMs())
+            .build();
+    records.put(hold);
+    records.index(Index.HOLDS_BY_SUBJECT, subject, holds, holds);
+    active = active.plus(Positions.of(holds));
+    remember(hold);
+    events.add(event("hold_placed", hold, intent));
+    return Outcome.newBuilder().setNumber(holds);
+  }
+
+  /** Lifting a hold that has ended changes nothing. */
+  Outcome.Builder lift(long number, Intent intent) {
+    if (active.contains(number)) {
+      end(records.hold(number), false, intent);
+    }
+    return Outcome.newBuilder().setNumber(number);
+  }
+
+  void expire(Intent intent) {
+    expiring.stream()
+        .takeWhile(hold -> hold.getExpiresAtMs() <= intent.getAtMs())
+        .limit(EXPIRIES_PER_COMMAND)
+        .toList()
+        .forEach(hold -> end(hold, true, intent));
+  }
+
+  /** Saves a request for a held subject, unless one is waiting, and gives its number. */
+  long save(String subject, Intent intent) {
+    Long known = waitingBySubject.get(subject);
+    if (known != null) {
+      return known;
+    }
+    HeldRequest request =
+        HeldRequest.newBuilder()
+            .setNumber(++requests)
+            .setSubject(subject)
+            .setBy(intent.getBy())
+            .setAtMs(intent.getAtMs())
+            .setTicket(intent.getTicket())
+            .setDueAtMs(Terms.dueAtMs(intent))
+            .build();
+    records.put(request);
+    records.index(Index.REQUESTS_BY_SUBJECT, subject, requests, requests);
+    if (!intent.getTicket().isEmpty()) {
+      records.index(Index.REQUESTS_BY_TICKET, intent.getTicket(), requests, requests);
+    }
+    waiting = waiting.plus(Positions.of(requests));
+    waitingBySubject.put(subject, requests);
+    events.add(
+        event("erasure_held", request, intent)
+            .putDetails("reason", activeBySubject.get(subject).get(0).getReason()));
+    return requests;
+  }
+
+  Outcome.Builder cancel(long number, Intent intent, long revision) {
+    if (number < 1 || number > requests) {
+      return conflict("No request has this id");
+    }
+    HeldRequest request = records.request(number);
+    if (request.getErasureId() != 0) {
+      return conflict(HoldBook.TOO_LATE_TO_CANCEL);
+    }
+    if (waiting.contains(number)) {
+      records.put(
+          request.toBuilder()
+              .setCancelledBy(intent.getBy())
+              .setCancelledAtMs(intent.getAtMs())
+              .setCancelledRevision(revision)
+              .build());
+      waiting = waiting.minus(Positions.of(number));
+      cancelled = cancelled.plus(Positions.of(number));
+      waitingBySubject.remove(request.getSubject());
+      cancellations.put(request.getSubject(), revision);
+      events.add(event("erasure_cancelled", request, intent));
+    }
+    return Outcome.newBuilder().setNumber(number);
+  }
+
+  /** Takes in a tombstone that a recovery found: the subject's holds must have ended before it. */
+  void overtaken(String subject, long position, Intent intent) {
+    started(subject, position);
+    List.copyOf(activeBySubject.get(subject)).forEach(hold -> end(hold, false, intent));
+  }
+
+  /**
+   * After a recovery a request may have been cancelled, or a hold added, in commands that are lost.
+   * So no hold that a request waits for ends by itself: an operator must lift it.
+   */
+  void stopExpiries(Intent intent) {
+    for (Hold hold : List.copyOf(expiring)) {
+      if (waitingBySubject.containsKey(hold.getSubject())) {
+        Hold lasting = hold.toBuilder().clearExpiresAtMs().build();
+        forget(hold);
+        remember(lasting);
+        records.put(lasting);
+        events.add(event("hold_expiry_removed", hold, intent));
+      }
+    }
+  }
+
+  private void end(Hold hold, boolean expired, Intent intent) {
+    String subject = hold.getSubject();
+    forget(hold);
+    active = active.minus(Positions.of(hold.getNumber()));
+    Event.Builder event = event(expired ? "hold_expired" : "hold_lifted", hold, intent);
+    Hold.Builder ended =
+        hold.toBuilder()
+            .setEndedBy(intent.getBy())
+            .setEndedAtMs(intent.getAtMs())
+            .setExpired(expired);
+    Long number = waitingBySubject.get(subject);
+    if (number != null && !isHeld(subject)) {
+      start(records.request(number), intent.getAtMs());
+      ended.setStartedErasure(log.position());
+      event.putDetails("started_erasure_id", Long.toString(log.position()));
+    }
+    records.put(ended.build());
+    events.add(event);
+  }
+
+  private void start(HeldRequest request, long atMs) {
+    String subject = request.getSubject();
+    started(subject, log.position() + 1);
+    append.accept(
+        List.of(FenceState.fence(subject, log.generation(subject) + 1)),
+        Intent.newBuilder()
+            .setBy(request.getBy())
+            .setAtMs(atMs)
+            .setTicket(request.getTicket())
+            .setDueAtMs(request.getDueAtMs())
+            .setRequest(request.getNumber())
+            .build());
+  }
+
+  private void started(String subject, long position) {
+    Long number = waitingBySubject.remove(subject);
+    if (number != null) {
+      records.put(records.request(number).toBuilder().setErasureId(position).build());
+      waiting = waiting.minus(Positions.of(number));
+    }
+  }
+
+  private void remember(Hold hold) {
+    activeBySubject.put(hold.getSubject(), hold);
+    if (hold.getExpiresAtMs() != 0) {
+      expiring.add(hold);
+    }
+  }
+
+  private void forget(Hold hold) {
+    activeBySubject.remove(hold.getSubject(), hold);
+    expiring.remove(hold);
+  }
+
+  private static Event.Builder event(String type, Hold hold, Intent intent) {
+    Event.Builder event =
+        Events.of(type, intent)
+            .setSubject(hold.getSubject())
+            .putDetails("hold_id", Long.toString(hold.getNumber()))
+            .putDetails("reason", hold.getReason());
+    return hold.getExpiresAtMs() == 0
+        ? event
+        : event.putDetails("expires_at", Instant.ofEpochMilli(hold.getExpiresAtMs()).toString());
+  }
+
+  private static Event.Builder event(String type, HeldRequest request, Intent intent) {
+    Event.Builder event =
+        Events.of(type, intent)
+            .setSubject(request.getSubject())
+            .putDetails("request_id", HoldBook.requestId(request.getNumber()));
+    return request.getTicket().isEmpty() ? event : event.putDetails("ticket", request.getTicket());
+  }
+}

@@ -1,0 +1,42 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.protocol.v1.Directives;
+
+/** Pauses, limits and hurries a store's sweeps. None of this confirms anything. */
+record SweepOrders(Orders orders, Events events) {
+  Outcome.Builder apply(SweepControl control, Registry registry, Intent intent) {
+    String store = control.getStore();
+    Registration known = registry.store(store);
+    if (known == null || known.hasRetired()) {
+      return FenceState.conflict("No store in service is named " + store);
+    }
+    orders.change(
+        store, directives -> events.add(edit(control, directives, intent).setStore(store)));
+    return Outcome.newBuilder();
+  }
+
+  private static Event.Builder edit(SweepControl control, Directives.Builder next, Intent intent) {
+    return switch (control.getKindCase()) {
+      case PAUSED -> {
+        next.setPaused(control.getPaused());
+        yield Events.of(control.getPaused() ? "sweeps_paused" : "sweeps_resumed", intent);
+      }
+      case ROWS_PER_S -> {
+        long rate = control.getRowsPerS();
+        next.setRowsPerS(rate);
+        yield Events.of("sweeps_limited", intent)
+            .putDetails("rows_per_s", rate == 0 ? "unlimited" : Long.toString(rate));
+      }
+      case RETRY -> {
+        next.setRetries(next.getRetries() + 1);
+        yield Events.of("retry_requested", intent);
+      }
+      case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
+    };
+  }
+}

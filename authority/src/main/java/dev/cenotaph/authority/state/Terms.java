@@ -1,0 +1,39 @@
+package dev.cenotaph.authority.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.authority.state.v1.Intent;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * What an operator says about a request besides its subjects.
+ *
+ * @param ticket empty for none
+ * @param dueAtMs 0 for the default
+ */
+public record Terms(String ticket, long dueAtMs) {
+  public static final Terms NONE = new Terms("", 0);
+
+  private static final int TICKET_CHARS = 128;
+  private static final long DEFAULT_DUE_MS = Duration.ofDays(30).toMillis();
+  private static final long AT_RISK_MS = Duration.ofDays(7).toMillis();
+  private static final long LATEST_MS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
+
+  public Terms {
+    checkArgument(
+        ticket.length() <= TICKET_CHARS && ticket.chars().noneMatch(Character::isISOControl),
+        "A ticket has up to %s characters, and no control character",
+        TICKET_CHARS);
+    checkArgument(dueAtMs >= 0 && dueAtMs <= LATEST_MS, "The due date is out of range");
+  }
+
+  public static long dueAtMs(Intent intent) {
+    return intent.getDueAtMs() != 0 ? intent.getDueAtMs() : intent.getAtMs() + DEFAULT_DUE_MS;
+  }
+
+  /** Whether a request that is still open is overdue, or soon will be. */
+  public static boolean atRisk(long dueAtMs, long nowMs) {
+    return dueAtMs - nowMs <= AT_RISK_MS;
+  }
+}
