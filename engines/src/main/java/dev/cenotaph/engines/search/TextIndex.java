@@ -1,7 +1,6 @@
 package dev.cenotaph.engines.search;
 
-import com.google.common.collect.FluentIterable;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
@@ -15,7 +14,9 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
@@ -56,22 +57,25 @@ final class TextIndex implements Closeable {
     index = new LuceneIndex(folder);
   }
 
-  /** Blocks while both buffers are full. */
+  /**
+   * Blocks while both buffers are full. Each visit to the index costs a fresh reader, so all the
+   * deletes go first, and the puts that they would have undone are left out.
+   */
   void apply(List<Change> changes) throws IOException {
-    for (int from = 0, to; from < changes.size(); from = to) {
-      boolean puts = changes.get(from) instanceof Change.Put;
-      to = from + 1;
-      while (to < changes.size() && changes.get(to) instanceof Change.Put == puts) {
-        to++;
-      }
-      List<Change> run = changes.subList(from, to);
-      if (puts) {
-        add(Iterables.filter(run, Change.Put.class));
-      } else {
-        remove(
-            FluentIterable.from(run).filter(Change.Delete.class).transform(Selection::of).toList());
+    Set<BytesRef> deleted = new HashSet<>();
+    List<Change.Put> newestFirst = new ArrayList<>(changes.size());
+    for (Change change : Lists.reverse(changes)) {
+      if (change instanceof Change.Delete delete) {
+        deleted.add(Documents.id(delete.subject(), delete.key()));
+      } else if (change instanceof Change.Put put
+          && (deleted.isEmpty() || !deleted.contains(Documents.id(put.subject(), put.key())))) {
+        newestFirst.add(put);
       }
     }
+    if (!deleted.isEmpty()) {
+      remove(deleted.stream().map(Selection::row).toList());
+    }
+    add(Lists.reverse(newestFirst));
   }
 
   void sweep(List<Target> targets) throws IOException {
