@@ -2,12 +2,16 @@ package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.recovery.AuthorityRecovery;
+import dev.cenotaph.proof.ExportCheck;
+import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.Json;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +106,10 @@ class AuthorityRecoveryTest {
     cluster.put(LEDGER, "cy", 1, "stale").expect(409);
     has(cluster.audit("ann", "erasure_requested").get(0), "by", "operator");
     has(cluster.audit("bo", "erasure_requested").get(0), "by", "(unknown: recovered)");
+    byte[] export = cluster.look("/v1/audit/export").expect(200).body().getBytes(UTF_8);
+    KeyRing keys = KeyRing.fromPem(cluster.look("/v1/public-key").body());
+    assertThat(ExportCheck.verify(new ByteArrayInputStream(export), keys, null).entries())
+        .isPositive();
     JsonNode event = Iterables.getOnlyElement(recoveries());
     has(event, "by", "operator");
     has(event, "state_from", "backup");

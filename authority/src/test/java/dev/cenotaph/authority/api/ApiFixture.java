@@ -46,6 +46,7 @@ final class ApiFixture implements AutoCloseable {
 
   final Map<String, ScriptedStore> stores = new HashMap<>();
   final Map<String, Server> storeServers = new HashMap<>();
+  final FenceMachine fences;
   final LocalGroup fenceGroup;
   final LocalGroup auditGroup;
   final AuthorityNode authority;
@@ -74,7 +75,7 @@ final class ApiFixture implements AutoCloseable {
       nodes.add(spec(store + "-0", store, server.getPort()));
     }
     Node node = node(nodes);
-    FenceMachine fences = own(new FenceMachine(folder.resolve("state"), "test"));
+    fences = own(new FenceMachine(folder.resolve("state"), "test"));
     AuditMachine refusals = own(new AuditMachine(folder.resolve("audit")));
     fenceGroup = new LocalGroup(fences);
     auditGroup = new LocalGroup(refusals);

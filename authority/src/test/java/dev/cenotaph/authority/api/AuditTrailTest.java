@@ -14,12 +14,14 @@ import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Checkpoints, exports and searches. */
 class AuditTrailTest extends ApiTest {
@@ -56,6 +58,19 @@ class AuditTrailTest extends ApiTest {
     assertThatThrownBy(() -> verify(whole, new Point(1000, first.hash())))
         .hasMessageContaining("does not reach");
     assertThat(api.get("/v1/audit/export?after=1000").status()).isEqualTo(400);
+  }
+
+  @Test
+  void aHistoryThatWasReplacedOnDiskDoesNotMatchItsCheckpoints(@TempDir Path snapshot)
+      throws Exception {
+    api.fences.snapshot(snapshot);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    api.get("/v1/audit/checkpoint");
+
+    api.fences.restore(snapshot);
+    api.post("/v1/erasures", "{'subject': 'bob'}");
+
+    assertThatThrownBy(() -> verify(export(""), null)).hasMessageContaining("was changed");
   }
 
   /** Checkpoints hash these bytes, so a release that changed them would break every old chain. */

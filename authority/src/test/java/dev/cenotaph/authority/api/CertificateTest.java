@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.proof.CertificateWords;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Kind;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Finds;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Instant;
@@ -88,6 +95,33 @@ class CertificateTest extends ApiTest {
 
     assertThat(certificate.at("/refused_writes/by_store")).hasToString("{\"ledger\":3}");
     assertThat(certificate.at("/reopened/by").asText()).isEqualTo("the-OPERATOR");
+  }
+
+  @Test
+  void aLapseWithdrawsTheCertificateAndThenStaysOnIt() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(1);
+    Find find = Find.newBuilder().setPosition(1).setRows(3).setFinder(Find.Finder.PATROL).build();
+    Receipt.Builder receipt =
+        Receipt.newBuilder().setFrom(Incarnation.newBuilder().setNode("ledger-0").setNumber(1));
+    Observation found =
+        Observation.newBuilder().setAtMs(2_000).setFound(Finds.newBuilder().addFinds(find)).build();
+    api.authority
+        .participants()
+        .confirm(receipt.setSequence(2).addObservations(found).build())
+        .join();
+    assertThat(api.get(FIRST).status()).isEqualTo(409);
+
+    receipt
+        .clearObservations()
+        .setVerified(Positions.range(1, 1).toMessage())
+        .setVerifiedAtMs(3_000);
+    api.authority.participants().confirm(receipt.setSequence(3).build()).join();
+
+    assertThat(new CertificateWords(certificate(FIRST)).cautions())
+        .containsExactly(
+            "Lapse in ledger: a patrol found rows at 1970-01-01T00:00:02Z."
+                + " Zero was verified again: 1970-01-01T00:00:03Z.");
   }
 
   @Test
