@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.CancellationException;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Lets one piece of work run for a share of the time. Waiting for a busy disk or processor counts
@@ -13,14 +14,15 @@ import java.util.function.DoubleSupplier;
  */
 public final class DutyCycle implements Throttle {
   /** The share for work that is in no hurry. */
-  public static final double GENTLE = 0.2;
+  public static final double GENTLE = 0.1;
 
   private static final long SHORTEST_STINT_NANOS = MILLISECONDS.toNanos(2);
   private static final long LONGEST_NAP_NANOS = MILLISECONDS.toNanos(50);
 
+  private final LongSupplier nanos;
   private final DoubleSupplier share;
   private volatile boolean cancelled;
-  private volatile long stintStartNanos = System.nanoTime();
+  private volatile long stintStartNanos;
 
   /**
    * Starts the clock.
@@ -28,22 +30,24 @@ public final class DutyCycle implements Throttle {
    * @param share above 0 and up to 1. It is asked again during a rest, so it can rise as a deadline
    *     nears.
    */
-  public DutyCycle(DoubleSupplier share) {
+  public DutyCycle(LongSupplier nanos, DoubleSupplier share) {
+    this.nanos = nanos;
+    stintStartNanos = nanos.getAsLong();
     this.share = share;
   }
 
   @Override
   public void rest() {
-    long startNanos = System.nanoTime();
+    long startNanos = nanos.getAsLong();
     long workedNanos = startNanos - stintStartNanos;
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {
         return;
       }
       long owedNanos = (long) (workedNanos * (1 / share.getAsDouble() - 1));
-      long leftNanos = owedNanos - (System.nanoTime() - startNanos);
+      long leftNanos = owedNanos - (nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
-        stintStartNanos = System.nanoTime();
+        stintStartNanos = nanos.getAsLong();
         return;
       }
       Uninterruptibles.sleepUninterruptibly(Math.min(leftNanos, LONGEST_NAP_NANOS), NANOSECONDS);

@@ -130,7 +130,8 @@ final class Purging {
     busy = true;
     long beganAt = loop.nanos();
     PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
-    DutyCycle cycle = new DutyCycle(() -> leftNanos() > leadNanos / 2 ? DutyCycle.GENTLE : 1);
+    DutyCycle cycle =
+        new DutyCycle(loop::nanos, () -> leftNanos() > leadNanos / 2 ? DutyCycle.GENTLE : 1);
     running = cycle;
     if (stopped) {
       cycle.cancel();

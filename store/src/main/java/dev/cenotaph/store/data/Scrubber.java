@@ -54,7 +54,7 @@ public final class Scrubber implements AutoCloseable {
     synchronized (this) {
       next = null;
     }
-    DutyCycle pace = new DutyCycle(() -> SHARE);
+    DutyCycle pace = new DutyCycle(System::nanoTime, () -> SHARE);
     Throttle throttle =
         () -> {
           if (closed) {
