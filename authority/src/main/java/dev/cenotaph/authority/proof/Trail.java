@@ -50,7 +50,8 @@ record Trail(Authority authority, AuditLog audit) {
   long visit(Log log, long after, long through, Consumer<Entry> visitor) {
     long at = after;
     while (at < through) {
-      int limit = (int) Math.min(Limits.PAGE_ROWS, through - at);
+      // Each page of fences waits for the leader and a majority, so the pages are large.
+      int limit = (int) Math.min(Limits.SUBJECTS_PER_CALL, through - at);
       List<Entry> page = page(log, "", at, limit);
       page.forEach(visitor);
       at += page.size();

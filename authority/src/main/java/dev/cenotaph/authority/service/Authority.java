@@ -45,7 +45,7 @@ public interface Authority {
   /** A subject's erasures and reopenings, oldest first. */
   CompletableFuture<List<Act>> history(String subject);
 
-  /** The erasures and reopenings, of all subjects, that follow a position. At most 1,000. */
+  /** The erasures and reopenings, of all subjects, that follow a position. At most 10,000. */
   CompletableFuture<List<Act>> acts(long afterPosition, int limit);
 
   /** The number of entries in the fence log. */

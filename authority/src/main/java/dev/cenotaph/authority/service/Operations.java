@@ -160,7 +160,7 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<List<Act>> acts(long afterPosition, int limit) {
     checkArgument(afterPosition >= 0 && limit >= 0, "A position or limit cannot be negative");
-    return access.read(view -> view.acts(afterPosition, Math.min(limit, Limits.PAGE_ROWS)));
+    return access.read(view -> view.acts(afterPosition, Math.min(limit, Limits.SUBJECTS_PER_CALL)));
   }
 
   @Override
