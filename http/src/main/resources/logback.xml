@@ -10,6 +10,8 @@
   <logger name="io.javalin" level="OFF"/>
   <!-- It warns at length about every dead peer. The authority logs changes of leader itself. -->
   <logger name="org.apache.ratis.grpc" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+  <!-- It prints a stack trace for each answer to a caller that has given up. -->
+  <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
   <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
     <appender-ref ref="stderr"/>
   </root>

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The {@code main} of a node's process. */
 public final class NodeProcess {
@@ -25,6 +26,9 @@ public final class NodeProcess {
    * {@link IllegalArgumentException} or an I/O failure at the start is reported in one line.
    */
   public static void run(String[] args, Starter starter) {
+    // gRPC logs through java.util.logging.
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, e) -> Fatal.halt("Thread " + thread.getName() + " failed", e));
     try {

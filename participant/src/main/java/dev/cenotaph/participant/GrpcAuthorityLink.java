@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** An {@link AuthorityLink} over gRPC, with one connection and barrier stream for each member. */
 final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private static final long CALL_DEADLINE_S = 10;
+  private static final long CLOSE_WAIT_MS = 200;
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final List<Member> members;
@@ -82,6 +83,14 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   @Override
   public void close() {
     members.forEach(member -> member.channel.shutdownNow());
+    // Closing a TLS connection takes further turns of the network thread, which is stopped next.
+    try {
+      for (Member member : members) {
+        member.channel.awaitTermination(CLOSE_WAIT_MS, TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private final class Member {
