@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A client's timer. It ticks for all write streams together, and only while any is busy. All of a
- * JVM's clients share one thread and tick at the same moments, so that it wakes once for them all.
+ * JVM's clients share a few threads and tick at the same moments, so that those wake once for all.
  */
 final class Ticker implements AutoCloseable {
   private static final ScheduledThreadPoolExecutor TIMER = newTimer();
@@ -65,7 +65,8 @@ final class Ticker implements AutoCloseable {
   private static ScheduledThreadPoolExecutor newTimer() {
     ScheduledThreadPoolExecutor timer =
         new ScheduledThreadPoolExecutor(
-            1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("cenotaph-timer").build());
+            1 + Runtime.getRuntime().availableProcessors() / 16,
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("cenotaph-timer").build());
     timer.setRemoveOnCancelPolicy(true);
     timer.setKeepAliveTime(1, TimeUnit.MINUTES);
     timer.allowCoreThreadTimeOut(true);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
  * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
- * worth sending, or for the linger to pass, whichever is first.
+ * worth sending, or for the linger to pass, whichever is first. To a node that says it is crowded,
+ * a client whose writes overlap sends only once a linger, on the ticker's beat.
  *
  * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
  * the writes still queued here safe to retry. Callbacks run with no lock held.
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteStream {
   private static final int WORTHWHILE_WRITES = 64;
   private static final int WORTHWHILE_BYTES = 64 << 10;
+  private static final int WORTHWHILE_WHEN_CROWDED = 512;
+  private static final long OVERLAP_MEMORY_NANOS = 1_000_000_000;
   private static final int MAX_LINGERS = 8;
   private static final int MAX_BATCH_WRITES = 2048;
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -42,6 +45,9 @@ final class WriteStream {
   private @Nullable Call call;
   private long reopenAtNanos = System.nanoTime();
   private Outcome unsent;
+  private boolean crowded;
+  private boolean ticking;
+  private long overlapUntilNanos = System.nanoTime();
   private boolean closed;
 
   WriteStream(Connection connection, Budget budget, Ticker ticker, ClientOptions options) {
@@ -72,7 +78,9 @@ final class WriteStream {
       if (call != null) {
         call.sent.expire(now - deadlineNanos, timedOut, ended);
       }
+      ticking = true;
       opening = advance(now);
+      ticking = false;
       busy = !queue.isEmpty() || (call != null && !call.sent.isEmpty());
     }
     open(opening);
@@ -95,6 +103,9 @@ final class WriteStream {
     synchronized (this) {
       if (closed) {
         return false;
+      }
+      if (!queue.isEmpty() || (call != null && !call.sent.isEmpty())) {
+        overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
       }
       queue.add(pending);
       queuedBytes += pending.write.bytes();
@@ -149,11 +160,18 @@ final class WriteStream {
   }
 
   private boolean due(Call on, long nowNanos) {
-    return !queue.isEmpty()
-        && (!on.sent.awaitsReply()
-            || queue.size() >= WORTHWHILE_WRITES
-            || queuedBytes >= WORTHWHILE_BYTES
-            || lingered(on, nowNanos - queue.element().queuedAtNanos));
+    if (queue.isEmpty()) {
+      return false;
+    }
+    if (crowded && nowNanos - overlapUntilNanos < 0) {
+      return queue.size() >= WORTHWHILE_WHEN_CROWDED
+          || (ticking && on.sent.silentBatches(MAX_LINGERS) < 2)
+          || (ticking && lingered(on, nowNanos - queue.element().queuedAtNanos));
+    }
+    return !on.sent.awaitsReply()
+        || queue.size() >= WORTHWHILE_WRITES
+        || queuedBytes >= WORTHWHILE_BYTES
+        || lingered(on, nowNanos - queue.element().queuedAtNanos);
   }
 
   /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
@@ -188,6 +206,7 @@ final class WriteStream {
     public void onMessage(WriteReply reply) {
       List<PendingWrite> ended = new ArrayList<>();
       synchronized (WriteStream.this) {
+        crowded = reply.getCrowded();
         for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
           sent.answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);
         }

@@ -27,23 +27,21 @@ import org.jspecify.annotations.Nullable;
  * erasure acknowledged before it was sent. Time decides only when and whom to ask.
  *
  * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
- * to all if it is slow to pass. The more requests a round serves, the longer the next one waits. A
- * client sends its next batch when its last is answered, so that paces the clients' messages too.
+ * to all if it is slow to pass. Rounds are spaced while several callers share them. A client sends
+ * its next batch when its last is answered, so that paces the clients' messages too.
  */
 final class Barrier {
   private static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
   private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
 
   /** A round sent only to a majority is followed by one to all if it has not passed by then. */
-  private static final long HEDGE_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long HEDGE_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** Each request that a round serves adds this share of the interval, up to the most. */
-  private static final double INTERVALS_PER_REQUEST = 1.0 / 30;
+  /** A lone caller gains nothing by waiting, so its rounds may come this many times as often. */
+  private static final int HASTE_WHEN_ALONE = 16;
 
-  private static final double MOST_INTERVALS = 2.5;
-
-  /** A lone caller gains nothing by waiting. */
-  private static final double INTERVALS_WHEN_ALONE = 1.0 / 8;
+  /** Callers count as several for this long after a round that served more than one. */
+  private static final long CROWD_MEMORY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A member with this many rounds unanswered is asked only at the pace of resending. */
   private static final int WINDOW = 64;
@@ -98,6 +96,7 @@ final class Barrier {
 
   private boolean wanted;
   private long gapNanos;
+  private long crowdedUntil;
   private long timerAt;
   private boolean timerSet;
   private boolean askAll = true;
@@ -124,6 +123,7 @@ final class Barrier {
     intervalNanos = interval.toNanos();
     members = Stream.generate(Member::new).limit(link.members()).toList();
     sentAt = loop.nanos();
+    crowdedUntil = sentAt;
   }
 
   void begin(Incarnation from) {
@@ -211,12 +211,10 @@ final class Barrier {
   }
 
   private void send(Incarnation from) {
-    int requests = listener.sending();
-    double intervals =
-        requests <= 1
-            ? INTERVALS_WHEN_ALONE
-            : Math.min(Math.max(1, requests * INTERVALS_PER_REQUEST), MOST_INTERVALS);
-    gapNanos = (long) (intervals * intervalNanos);
+    if (listener.sending() > 1) {
+      crowdedUntil = loop.nanos() + CROWD_MEMORY_NANOS;
+    }
+    gapNanos = loop.nanos() - crowdedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
     boolean toAll = askAll || passed < sent;
     askAll = false;
     wanted = false;

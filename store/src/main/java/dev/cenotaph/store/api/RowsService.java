@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -38,6 +39,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   private final Requests requests;
   private final Executor replies;
   private final Executor files;
+  private final AtomicInteger writeStreams = new AtomicInteger();
   private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
   /** {@code replies} must run one task at a time. */
@@ -51,7 +53,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   @Override
   public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> client) {
     Callers.require(Role.WRITER);
-    return new WriteCall(requests, call(client), replies);
+    return new WriteCall(requests, call(client), replies, writeStreams);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,13 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   /** Rejections and numbers of accepted runs; at most about 1 MiB. */
   private static final int REPLY_ENTRIES = 4096;
 
+  /** With this many streams, messages cost the node more than the writes inside them. */
+  private static final int CROWD_STREAMS = 24;
+
   private final Requests requests;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor sender;
+  private final AtomicInteger openStreams;
 
   // Guarded by this.
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
@@ -46,13 +51,24 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private boolean ended;
   private volatile @Nullable Throwable closingError;
 
-  WriteCall(Requests requests, ServerCallStreamObserver<WriteReply> client, Executor sender) {
+  WriteCall(
+      Requests requests,
+      ServerCallStreamObserver<WriteReply> client,
+      Executor sender,
+      AtomicInteger openStreams) {
+    this.openStreams = openStreams;
+    openStreams.incrementAndGet();
     this.requests = requests;
     this.client = client;
     this.sender = sender;
     client.disableAutoRequest();
     client.setOnReadyHandler(this::wakeSender);
-    client.setOnCancelHandler(this::end);
+    client.setOnCloseHandler(openStreams::decrementAndGet);
+    client.setOnCancelHandler(
+        () -> {
+          openStreams.decrementAndGet();
+          end();
+        });
     client.request(1);
   }
 
@@ -170,7 +186,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     }
     WriteReply.Builder reply = client.isReady() ? takeReply() : null;
     if (reply != null) {
-      client.onNext(reply.build());
+      client.onNext(reply.setCrowded(openStreams.get() >= CROWD_STREAMS).build());
     }
     boolean resume;
     boolean close;
