@@ -23,9 +23,7 @@ import java.util.stream.Stream;
  */
 final class PurgeRun {
   private static final int SUBJECTS = 40;
-
-  /** Enough that an append log rests after it has copied rows which are then swept. */
-  private static final int ROWS_EACH = 30;
+  private static final int ROWS_EACH = 10;
 
   private static final int MAX_IMAGES = 12;
 

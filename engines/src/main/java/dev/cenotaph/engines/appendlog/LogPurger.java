@@ -67,6 +67,7 @@ final class LogPurger {
         dropped.add(copyKept(source, copy));
       }
       copy.seal();
+      purge.throttle().rest();
     } catch (IOException | RuntimeException e) {
       copy.discard();
       throw e;
