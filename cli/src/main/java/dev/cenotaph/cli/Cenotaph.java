@@ -14,6 +14,8 @@ import dev.cenotaph.cli.demo.DemoCommand;
 import dev.cenotaph.cli.operator.AuditCommand;
 import dev.cenotaph.cli.operator.EraseCommand;
 import dev.cenotaph.cli.operator.ExportCommand;
+import dev.cenotaph.cli.operator.PurgeCommand;
+import dev.cenotaph.cli.operator.RecheckCommand;
 import dev.cenotaph.cli.operator.ReopenCommand;
 import dev.cenotaph.cli.operator.StatusCommand;
 import dev.cenotaph.cli.proof.AuditExportCommand;
@@ -53,6 +55,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExportCommand.class,
       AuditCommand.class,
       ReopenCommand.class,
+      RecheckCommand.class,
+      PurgeCommand.class,
       CertificateCommand.class,
       VerifyCommand.class,
       PublicKeyCommand.class,
@@ -66,7 +70,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "0:Done",
       "1:Failed",
       "2:Bad arguments or a bad file; nothing was changed",
-      "3:An erasure is acknowledged, but was still partial when the wait ended",
+      "3:An erasure was still partial when the wait ended, or a recheck was not clean",
       "4:Refused by the cluster, or not confirmed at the prompt",
       "5:The cluster did not answer; asking again is safe"
     },

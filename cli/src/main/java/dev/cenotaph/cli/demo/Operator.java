@@ -39,6 +39,10 @@ final class Operator implements AutoCloseable {
     return client.authority().erasure(erasure.getErasureId()).join();
   }
 
+  Erasure firstErasure(Customer customer) throws IOException {
+    return client.authority().erasure(api.erasuresOf(customer.id()).get(0)).join();
+  }
+
   CompletableFuture<Void> completion(EraseResult erasure) {
     return client.authority().awaitComplete(erasure.getErasureId());
   }

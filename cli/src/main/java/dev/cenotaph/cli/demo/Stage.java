@@ -8,6 +8,7 @@ import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
+import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +59,15 @@ final class Stage {
   }
 
   synchronized void restore(String node) throws IOException {
-    Restore.newest(cluster().layout().config(node));
+    Restore.newest(config(node));
+  }
+
+  synchronized void plantRowOf(Customer customer, String stoppedNode) throws IOException {
+    new Tampering(config(stoppedNode)).plantRowOf(customer);
+  }
+
+  NodeConfig config(String node) throws IOException {
+    return cluster().layout().config(node);
   }
 
   /** Whether a node that has been started serves. Throws, with its last words, if it has died. */

@@ -51,6 +51,9 @@ final class Story {
     race(worker);
     outage();
     restore();
+    Aftercare aftercare = new Aftercare(narrator, stage, operator, first);
+    aftercare.plant(REPLICA);
+    aftercare.purge(PRIMARY, bystanders.get(0));
     proof();
     new Papers(narrator, operator.api()).show(first, second);
   }

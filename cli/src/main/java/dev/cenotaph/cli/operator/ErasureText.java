@@ -6,7 +6,7 @@ import java.util.List;
 
 /** An erasure in words. */
 final class ErasureText {
-  private static final String ROW = "  %-22s %12s %8s  %s";
+  private static final String ROW = "  %-22s %12s %8s  %-24s  %s";
 
   private ErasureText() {}
 
@@ -26,7 +26,7 @@ final class ErasureText {
         erasure.path("pending_stores").valueStream().map(JsonNode::asText).toList();
     List<String> lines = new ArrayList<>();
     lines.add(headline(erasure.path("id").asText(), erasure.path("subject").asText(), pending));
-    lines.add(ROW.formatted("STORE", "ROWS REMOVED", "ATTEMPTS", "VERIFIED EMPTY"));
+    lines.add(ROW.formatted("STORE", "ROWS REMOVED", "ATTEMPTS", "PURGED", "VERIFIED EMPTY"));
     erasure
         .path("stores")
         .forEachEntry(
@@ -36,8 +36,14 @@ final class ErasureText {
                         store,
                         progress.path("rows_removed").asLong(),
                         progress.path("attempts").asLong(),
-                        verified(progress))));
+                        progress.path("purged_at").asText("not yet"),
+                        verified(progress) + lapses(progress))));
     return String.join("\n", lines);
+  }
+
+  private static String lapses(JsonNode progress) {
+    int lapses = progress.path("lapses").asInt();
+    return lapses == 0 ? "" : " (" + lapses + (lapses == 1 ? " lapse)" : " lapses)");
   }
 
   private static String verified(JsonNode progress) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.List;
@@ -71,15 +72,30 @@ public final class StatusCommand extends ClusterCommand {
   private void showNodes(HttpApi api) {
     List<NodeState> nodes =
         clusterFile().nodes().parallelStream().map(node -> probe(api, node)).toList();
+    JsonNode stores = stores(api, nodes);
     print(
-        Map.of("nodes", nodes),
+        Map.of("nodes", nodes, "stores", stores),
         nodes.stream()
-            .map(
-                node ->
-                    "%-24s %-24s %s"
-                        .formatted(
-                            node.name(), node.http(), node.serving() ? "serving" : node.problem()))
-            .collect(Collectors.joining("\n")));
+                .map(
+                    node ->
+                        "%-24s %-24s %s"
+                            .formatted(
+                                node.name(),
+                                node.http(),
+                                node.serving() ? "serving" : node.problem()))
+                .collect(Collectors.joining("\n"))
+            + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores)));
+  }
+
+  /** None if the authority does not answer: the nodes' own states matter most just then. */
+  private static JsonNode stores(HttpApi api, List<NodeState> nodes) {
+    long serving = nodes.stream().filter(node -> node.store() == null && node.serving()).count();
+    long members = nodes.stream().filter(node -> node.store() == null).count();
+    try {
+      return serving > members / 2 ? api.stores() : Json.MAPPER.createArrayNode();
+    } catch (Failure | IOException e) {
+      return Json.MAPPER.createArrayNode();
+    }
   }
 
   private static NodeState probe(HttpApi api, NodeSpec node) {

@@ -98,6 +98,22 @@ public final class HttpApi {
     }
   }
 
+  /** Asks one store, or all if it is null, to purge now. */
+  public JsonNode purge(@Nullable String store) throws IOException {
+    String only = store == null ? "" : "?store=" + URLEncoder.encode(store, UTF_8);
+    return json(askAuthority("POST", "/v1/purge" + only));
+  }
+
+  public JsonNode recheck(String subject, int waitS) throws IOException {
+    String path = "/v1/subjects/" + encode(subject) + "/recheck?wait_s=" + waitS;
+    return json(askAuthority("POST", path, AUTHORITY_TIMEOUT.plusSeconds(Math.max(0, waitS))));
+  }
+
+  /** The registry, with each store's backlog and patrol. */
+  public JsonNode stores() throws IOException {
+    return json(askAuthority("/v1/stores")).path("items");
+  }
+
   /** Returns if the node serves, and otherwise says why not. */
   public void checkReady(String node) throws IOException {
     json(send(cluster.node(node), "GET", "/readyz", STATUS_TIMEOUT));
@@ -154,12 +170,16 @@ public final class HttpApi {
   }
 
   private InputStream askAuthority(String method, String path) {
+    return askAuthority(method, path, AUTHORITY_TIMEOUT);
+  }
+
+  private InputStream askAuthority(String method, String path, Duration timeout) {
     List<String> refusals = new ArrayList<>();
     List<NodeSpec> nodes = cluster.authority();
     for (int tried = 0, first = preferred; tried < nodes.size(); tried++) {
       int node = (first + tried) % nodes.size();
       try {
-        InputStream answer = send(nodes.get(node), method, path, AUTHORITY_TIMEOUT);
+        InputStream answer = send(nodes.get(node), method, path, timeout);
         preferred = node;
         return answer;
       } catch (Failure e) {

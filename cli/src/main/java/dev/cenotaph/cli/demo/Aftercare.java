@@ -1,0 +1,55 @@
+package dev.cenotaph.cli.demo;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.protocol.v1.Erasure;
+import java.io.IOException;
+
+/** The demo's chapters on what follows a complete erasure: a planted row, and the purge. */
+record Aftercare(Narrator narrator, Stage stage, Operator operator, Customer erased) {
+  private static final int RECHECK_WAIT_S = 60;
+
+  void plant(String store) throws IOException {
+    narrator.chapter("Someone copies a row of " + erased.name() + " straight into " + store);
+    String node = store + "-0";
+    stage.kill(node);
+    stage.plantRowOf(erased, node);
+    stage.start(node);
+    narrator.await(store + " to serve", () -> stage.serves(node));
+    narrator.check(operator.exportedRows(erased) == 0, "The row is never served.");
+    narrator.await("the alarm", () -> !operator.audit(erased, "lapse").isEmpty());
+    narrator.check(
+        operator.audit(erased, "lapse").get(0).path("store").asText().equals(store),
+        "The patrol finds it, puts the erasure back to partial, and audits an alarm.");
+    narrator.await("the erasure to complete again", () -> erasure().getPendingStoresCount() == 0);
+    JsonNode recheck = operator.api().recheck(erased.id(), RECHECK_WAIT_S);
+    narrator.check(
+        recheck.path("clean").asBoolean() && erasure().getStoresOrThrow(store).getLapses() == 1,
+        "It is swept. A recheck counts 0 rows in all %d stores, and the lapse stays on record.",
+        recheck.path("stores").size());
+  }
+
+  void purge(String primary, Customer bystander) throws IOException {
+    narrator.chapter("The bytes go too");
+    Tampering files = new Tampering(stage.config(primary + "-0"));
+    narrator.check(
+        files.logNames(erased),
+        "The name %s is still in the %s's log files.",
+        erased.name(),
+        primary);
+    operator.api().purge(null);
+    narrator.say("Asked every store to purge now, rather than within the hour.");
+    narrator.await(
+        "the purge",
+        () ->
+            erasure().getStoresMap().values().stream()
+                .allMatch(store -> store.getPurgedAtMs() != 0));
+    narrator.check(
+        !files.logNames(erased) && files.logNames(bystander),
+        "Every store reports a purge. The name has left that log, and %s's has not.",
+        bystander.name());
+  }
+
+  private Erasure erasure() throws IOException {
+    return operator.firstErasure(erased);
+  }
+}
