@@ -15,6 +15,8 @@ record Customer(String id, String name) {
       List.of(
           "Amara", "Bruno", "Chloe", "Dev", "Elif", "Farid", "Greta", "Hugo", "Ines", "Jonas",
           "Keiko");
+
+  /** The lists' lengths share no factor, so the first 209 customers have different names. */
   private static final List<String> FAMILY =
       List.of(
           "Okafor",
@@ -29,7 +31,14 @@ record Customer(String id, String name) {
           "Weber",
           "Byrne",
           "Haddad",
-          "Kowal");
+          "Kowal",
+          "Moreau",
+          "Ibarra",
+          "Quist",
+          "Zielinski",
+          "Adeyemi",
+          "Farrow");
+
   private static final List<String> PAYEES =
       List.of(
           "Harbour Energy",
