@@ -14,12 +14,14 @@ import dev.cenotaph.authority.rpc.ErasuresService;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
 import dev.cenotaph.authority.rpc.RemotePeer;
+import dev.cenotaph.authority.rpc.TokensService;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
@@ -70,6 +72,7 @@ public final class AuthorityServer implements AutoCloseable {
             List.of(
                 replication.service(),
                 new PeerService(logic),
+                new TokensService(node, own(new ThreadLoop("roll")), fences, authority.controls()),
                 new SurvivorService(config, replication),
                 new ParticipationService(logic, audit::record),
                 new ErasuresService(authority, audit::streamRefusals)));
@@ -81,6 +84,7 @@ public final class AuthorityServer implements AutoCloseable {
             node,
             () -> authority.ready() && replication.audit().caughtUp(),
             api.andThen(proof)
+                .andThen(own(new Webhooks(node, authority.controls())))
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
                 .andThen(new BackupRoute(config, replication))));
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
@@ -89,6 +93,7 @@ public final class AuthorityServer implements AutoCloseable {
     Gauge.builder("cenotaph.lapses.recorded", () -> fences.read(View::lapseCount).orElse(0L))
         .description("Times that rows were found after a store had confirmed an erasure")
         .register(node.meters());
+    ControlMeters.bind(fences, node.meters());
     replication.start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
   }

@@ -9,6 +9,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 public record Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
   public static Node of(NodeConfig config) {
     return new Node(
-        config, new Grants(config.grants()), new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        config, SavedRoll.load(config), new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
   }
 }

@@ -36,8 +36,10 @@ public final class NodeProcess {
         throw new IllegalArgumentException("give one argument, the path of the node's node.json");
       }
       NodeConfig config = NodeConfig.read(Path.of(args[0]));
-      try (NodeLock ignored = NodeLock.acquire(config)) {
-        AutoCloseable running = starter.start(Node.of(config));
+      Node node = Node.of(config);
+      try (NodeLock ignored = NodeLock.acquire(config);
+          RollFollower unused = new RollFollower(config, node.grants())) {
+        AutoCloseable running = starter.start(node);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));
         new CountDownLatch(1).await();
       }

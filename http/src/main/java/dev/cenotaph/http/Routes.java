@@ -26,6 +26,8 @@ import java.util.stream.Collectors;
 public final class Routes {
   private static final String CALLER = Grant.class.getName();
 
+  private static final String GRANTS = Grants.class.getName();
+
   private final RoutesConfig routes;
   private final Grants grants;
 
@@ -60,6 +62,14 @@ public final class Routes {
     return Objects.requireNonNull(context.attribute(CALLER));
   }
 
+  /** For a handler that has waited or runs long: a 401 if its caller's token is now revoked. */
+  public static void recheck(Context context) {
+    Grants grants = Objects.requireNonNull(context.attribute(GRANTS));
+    if (!grants.stands(caller(context))) {
+      throw new Problem(401, "The token was revoked");
+    }
+  }
+
   private void add(HandlerType method, String path, Handler handler, Role... roles) {
     List<Role> allowed = List.of(roles);
     String names =
@@ -74,7 +84,12 @@ public final class Routes {
           if (!allowed.contains(caller.role())) {
             throw new Problem(403, "This call needs a token with the role " + names);
           }
+          String limit = grants.limitOf(caller);
+          if (limit != null) {
+            throw new Problem(403, limit);
+          }
           context.attribute(CALLER, caller);
+          context.attribute(GRANTS, grants);
           handler.handle(context);
         });
   }

@@ -123,7 +123,8 @@ public final class Deployment {
         Objects.requireNonNull(keys.nodeTokens().get(node.name())),
         grants,
         keys.ca().certify(node.name(), host.address()),
-        node.store() == null ? null : host.foldersOf(node.name()));
+        node.store() == null ? null : host.foldersOf(node.name()),
+        node.store() == null ? WebhooksFile.read(dir) : List.of());
   }
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {

@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Webhook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,10 +40,17 @@ final class LayoutWriter {
             null);
     Map<String, String> nodeTokens =
         Maps.toMap(Lists.transform(nodes, NodeSpec::name), node -> Secrets.token());
-    List<Grant> grants = Secrets.grants(tokens, nodeTokens);
+    write(dir, cluster, nodeTokens, Secrets.grants(tokens, nodeTokens));
+  }
+
+  /** Writes every node's configuration, and then cluster.json. */
+  static void write(
+      Path dir, ClusterFile cluster, Map<String, String> nodeTokens, List<Grant> grants)
+      throws IOException {
+    List<Webhook> webhooks = WebhooksFile.read(dir);
 
     Secrets.createFolder(NodeFolder.parent(dir));
-    for (NodeSpec node : nodes) {
+    for (NodeSpec node : cluster.nodes()) {
       NodeFolder folder = NodeFolder.of(dir, node.name());
       Files.createDirectories(folder.data());
       Secrets.write(
@@ -55,7 +63,8 @@ final class LayoutWriter {
               Objects.requireNonNull(nodeTokens.get(node.name())),
               grants,
               null,
-              node.store() == null ? null : createStoreFolders(folder)));
+              node.store() == null ? null : createStoreFolders(folder),
+              node.store() == null ? webhooks : List.of()));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
     Secrets.write(Layout.clusterFile(dir), cluster);

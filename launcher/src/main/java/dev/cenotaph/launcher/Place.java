@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a topology, before it has an address. The store is null for an authority node. */
 record Place(String name, @Nullable String store, int shard) {
+  static Place of(NodeSpec node) {
+    return new Place(node.name(), node.store(), node.shard());
+  }
+
   int ports() {
     return store == null ? Ports.PER_AUTHORITY_NODE : Ports.PER_STORE_NODE;
   }

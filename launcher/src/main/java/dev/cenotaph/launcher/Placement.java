@@ -63,7 +63,7 @@ record Placement(Topology topology, List<Host> hosts) {
     RangeSet<Integer> taken = TreeRangeSet.create();
     for (NodeSpec node : earlier.nodes()) {
       int port = URI.create(node.http()).getPort();
-      Place place = new Place(node.name(), node.store(), node.shard());
+      Place place = Place.of(node);
       if (on(host, place, port).rpc().equals(node.rpc())) {
         kept.put(node.name(), port);
         taken.add(Range.closedOpen(port, port + place.ports()));

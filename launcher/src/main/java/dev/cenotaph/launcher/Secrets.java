@@ -1,6 +1,5 @@
 package dev.cenotaph.launcher;
 
-import com.google.common.io.BaseEncoding;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -10,21 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** Makes tokens, and writes the files that hold them. */
 final class Secrets {
-  private static final int TOKEN_BYTES = 24;
-
   private Secrets() {}
 
   static String token() {
-    byte[] bytes = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(bytes);
-    return BaseEncoding.base16().lowerCase().encode(bytes);
+    return Grant.newToken();
   }
 
   static ClusterFile.Tokens tokens() {
@@ -36,8 +30,14 @@ final class Secrets {
     grants.add(Grant.of("operator", Role.OPERATOR, tokens.operator()));
     grants.add(Grant.of("auditor", Role.AUDITOR, tokens.auditor()));
     grants.add(Grant.of("writer", Role.WRITER, tokens.writer()));
-    nodeTokens.forEach((node, token) -> grants.add(Grant.of(node, Role.NODE, token)));
+    grants.addAll(nodeGrants(nodeTokens));
     return grants;
+  }
+
+  static List<Grant> nodeGrants(Map<String, String> nodeTokens) {
+    return nodeTokens.entrySet().stream()
+        .map(node -> Grant.of(node.getKey(), Role.NODE, node.getValue()))
+        .toList();
   }
 
   /** Creates a folder that only its owner can enter. */

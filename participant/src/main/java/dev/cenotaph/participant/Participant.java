@@ -120,7 +120,15 @@ public final class Participant {
     Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, wiring);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
-    tools = new SweepPass.Tools(storage.engine, engineWorker, storage.verifier, judge, drain, pace);
+    tools =
+        new SweepPass.Tools(
+            storage.engine,
+            engineWorker,
+            storage.verifier,
+            judge,
+            drain,
+            pace,
+            new Brakes(loop, identity.store().shards()));
   }
 
   public Gate gate() {
@@ -328,7 +336,7 @@ public final class Participant {
         && barrier.passed() > 0
         && standing == Standing.CURRENT
         && !divergence.diverged()) {
-      saga.advance();
+      saga.advance(barrier.directives());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
@@ -149,12 +150,15 @@ final class Saga {
   }
 
   /** Gives each idle lane whatever is due. */
-  void advance() {
-    if (receipts.congested()) {
+  void advance(Directives directives) {
+    if (tools.brakes().obey(directives, quarantined())) {
+      hurry();
+    }
+    if (receipts.congested() || (tools.brakes().paused() && !quarantined())) {
       return;
     }
     if (taken.watermark() < fences.position() && exceptions.size() < MAX_EXCEPTIONS) {
-      if (!newest.busy) {
+      if (!newest.busy && !todo().isEmpty()) {
         take(newest, todo().highest(NEWEST_BATCH));
       }
       if (!backlog.busy && todo().size() > NEWEST_BATCH) {
@@ -173,8 +177,17 @@ final class Saga {
     }
   }
 
+  /** While paused, that is only what the quarantine waits for. */
   private Positions todo() {
-    return Positions.range(1, fences.position()).minus(taken);
+    Positions todo = Positions.range(1, fences.position()).minus(taken);
+    return tools.brakes().paused() ? todo.intersect(quarantine) : todo;
+  }
+
+  private void hurry() {
+    List<Sweep> waiting = new ArrayList<>(exceptions);
+    exceptions.clear();
+    waiting.forEach(sweep -> sweep.dueAt = loop.nanos());
+    exceptions.addAll(waiting);
   }
 
   private boolean isDue(@Nullable Sweep sweep) {

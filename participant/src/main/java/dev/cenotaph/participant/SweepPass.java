@@ -3,10 +3,12 @@ package dev.cenotaph.participant;
 import com.google.common.collect.Lists;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * One pass over some erasures: drain, sweep, make durable, verify. Gate loop only.
@@ -27,7 +29,8 @@ final class SweepPass {
       Verifier verifier,
       ReadFilter fences,
       Drain drain,
-      Pace pace) {}
+      Pace pace,
+      Brakes brakes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
   private record Swept(long[] removed, long nanos) {}
@@ -67,12 +70,19 @@ final class SweepPass {
   }
 
   private void sweepNext() {
-    List<Sweep> part = parts.poll();
-    if (part == null) {
+    if (parts.isEmpty()) {
       makeDurable();
       return;
     }
-    int limit = Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size());
+    Duration delay = tools.brakes.delay();
+    if (!delay.isZero()) {
+      loop.schedule(delay, this::sweepNext);
+      return;
+    }
+    List<Sweep> part = parts.remove();
+    int limit =
+        tools.brakes.rowsEach(
+            Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size()), part.size());
     tools.engineWorker.call(
         () -> {
           long began = loop.nanos();
@@ -81,6 +91,7 @@ final class SweepPass {
         },
         swept -> {
           long[] removed = swept.removed;
+          tools.brakes.removed(LongStream.of(removed).sum());
           for (int i = 0; i < removed.length; i++) {
             part.get(i).rowsRemoved = removed[i];
             part.get(i).claimsDone = removed[i] < limit;

@@ -56,7 +56,7 @@ final class Export implements Handler {
       Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
       context.contentType("application/x-ndjson");
       if (!before.getErased()) {
-        copyAll(before, context.res().getOutputStream());
+        copyAll(before, new Guarded(context));
       }
     } finally {
       running.release();
@@ -151,5 +151,21 @@ final class Export implements Handler {
 
     @Override
     public void close() {}
+  }
+
+  /** The response, which takes no more bytes once the caller's token is revoked. */
+  private static final class Guarded extends FilterOutputStream {
+    private final Context context;
+
+    Guarded(Context context) throws IOException {
+      super(context.res().getOutputStream());
+      this.context = context;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Routes.recheck(context);
+      out.write(bytes, offset, length);
+    }
   }
 }

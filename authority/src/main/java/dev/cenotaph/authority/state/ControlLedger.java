@@ -119,11 +119,14 @@ final class ControlLedger {
     }
   }
 
-  /** Takes in a store that has just entered the registry. */
-  void registered(Register request, Intent intent, long revision) {
-    if (request.hasNewcomer()) {
+  /**
+   * Takes in the first description of a registered store. A node that has the store in its
+   * configuration goes by that instead.
+   */
+  void registered(Register request, Intent intent) {
+    if (request.hasNewcomer() && !newcomers.containsKey(request.getStore())) {
       newcomers.put(request.getStore(), request.getNewcomer().getMapJson());
-      tokens.add(request.getNewcomer().getNodeTokensList(), intent, revision);
+      tokens.add(request.getNewcomer().getNodeTokensList(), intent, host.revise.getAsLong());
       view = null;
     }
   }

@@ -264,13 +264,14 @@ public final class FenceState {
                   .setRegistered(stamp(intent))
                   .build());
       nodes.addAll(Collections.nCopies(request.getShards(), NodeState.NEW));
-      controls.registered(request, intent, revision);
+
     } else if (known.hasRetired()) {
       return conflict("Store " + known.getStore() + " was retired; choose another name");
     } else if (known.getShards() != request.getShards()) {
       return conflict(
           "Store " + known.getStore() + " has " + known.getShards() + " shards, which is fixed");
     }
+    controls.registered(request, intent);
     return Outcome.newBuilder();
   }
 

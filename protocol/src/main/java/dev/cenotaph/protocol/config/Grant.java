@@ -11,7 +11,8 @@ import java.util.Objects;
 /**
  * A token as servers keep it: the holder's name and role, and the token's SHA-256 in hex.
  *
- * @param stores those that a writer is limited to; none means all
+ * @param stores those that a writer is limited to; none means all. For a replica's node that joined
+ *     a running cluster, its primary.
  */
 public record Grant(String name, Role role, String tokenSha256, List<String> stores) {
   private static final int TOKEN_BYTES = 24;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class Grants {
   private final @Nullable String store;
   private Roll roll = Roll.getDefaultInstance();
   private volatile Map<String, Grant> byHash;
+  private volatile CompletableFuture<?> current = CompletableFuture.completedFuture(null);
 
   public Grants(List<Grant> grants) {
     this(grants, null);
@@ -62,7 +64,10 @@ public final class Grants {
 
   /** Why the grant is no good on this node, or null if it is. */
   public @Nullable String limitOf(Grant grant) {
-    return store == null || grant.stores().isEmpty() || grant.stores().contains(store)
+    return store == null
+            || grant.role() != Role.WRITER
+            || grant.stores().isEmpty()
+            || grant.stores().contains(store)
         ? null
         : "This token is limited to the stores " + grant.stores();
   }
@@ -85,6 +90,16 @@ public final class Grants {
                     (one, next) -> one.getRevokedIn() != 0 ? one : next));
     roll = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
     byHash = live(merge(configured, roll));
+  }
+
+  /** Says that revocations may be missing until the future, which must not fail, completes. */
+  public void currentAfter(CompletableFuture<?> heard) {
+    current = heard;
+  }
+
+  /** Blocks until then. A server calls this before it listens. */
+  public void awaitCurrent() {
+    current.join();
   }
 
   /** All that has been learnt. */

@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param grants the tokens that the node accepts
  * @param tls null only on loopback
  * @param folders null on an authority node, which keeps everything in its data folder
+ * @param webhooks the only addresses outside the cluster that an authority node calls
  */
 public record NodeConfig(
     int format,
@@ -25,7 +27,8 @@ public record NodeConfig(
     String token,
     List<Grant> grants,
     @Nullable Tls tls,
-    @Nullable Folders folders) {
+    @Nullable Folders folders,
+    List<Webhook> webhooks) {
   public static final int FORMAT = 1;
 
   /** What a store node keeps apart from its data folder, so that a restore leaves it alone. */
@@ -37,6 +40,26 @@ public record NodeConfig(
         tls != null || isLoopback(bind),
         "without TLS a node listens only on loopback, not %s",
         bind);
+    webhooks = List.copyOf(Objects.requireNonNullElse(webhooks, List.of()));
+    checkArgument(
+        webhooks.stream().map(Webhook::name).distinct().count() == webhooks.size(),
+        "two webhooks have one name");
+  }
+
+  public NodeConfig(
+      int format,
+      String name,
+      ClusterMap cluster,
+      String bind,
+      String token,
+      List<Grant> grants,
+      @Nullable Tls tls,
+      @Nullable Folders folders) {
+    this(format, name, cluster, bind, token, grants, tls, folders, List.of());
+  }
+
+  public NodeConfig withWebhooks(List<Webhook> others) {
+    return new NodeConfig(format, name, cluster, bind, token, grants, tls, folders, others);
   }
 
   /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */

@@ -67,7 +67,17 @@ public final class Callers implements ServerInterceptor {
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
+    String limit = grants.limitOf(caller);
+    if (limit != null) {
+      call.close(Status.PERMISSION_DENIED.withDescription(limit), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    Context context = Context.current().withValue(CALLER, caller);
+    if (caller.role() == Role.NODE) {
+      return Contexts.interceptCall(context, call, headers, next);
+    }
+    RevocableCall<Q, R> revocable = new RevocableCall<>(call, () -> grants.stands(caller));
+    return revocable.guard(Contexts.interceptCall(context, revocable, headers, next));
   }
 
   private static boolean certified(ServerCall<?, ?> call, Grant node) {

@@ -25,6 +25,7 @@ public final class Servers {
 
   public static Server start(NodeConfig config, Grants grants, List<BindableService> services)
       throws IOException {
+    grants.awaitCurrent();
     int port = HostAndPort.fromString(config.self().rpc()).getPort();
     NettyServerBuilder server =
         NettyServerBuilder.forAddress(

@@ -3,6 +3,7 @@ package dev.cenotaph.store.primary;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
@@ -114,13 +115,17 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
   /** The log and backups hold rows that no gate has filtered, so only a replica may have them. */
   private void requireOwnReplica() {
-    String caller = Callers.require(Role.NODE).name();
+    Grant grant = Callers.require(Role.NODE);
+    String caller = grant.name();
     ClusterMap cluster = parts.config().cluster();
     String store = parts.identity().store().name();
     int shard = parts.identity().shard();
-    if (cluster.stores().stream()
-        .noneMatch(
-            other -> store.equals(other.primary()) && other.nodeName(shard).equals(caller))) {
+    // A replica that joined later is not in this node's configuration; its grant names the store.
+    boolean joined = grant.stores().contains(store) && caller.endsWith("-" + shard);
+    if (!joined
+        && cluster.stores().stream()
+            .noneMatch(
+                other -> store.equals(other.primary()) && other.nodeName(shard).equals(caller))) {
       throw Status.PERMISSION_DENIED
           .withDescription(caller + " is not a replica of " + parts.config().name())
           .asRuntimeException();

@@ -1,0 +1,37 @@
+package dev.cenotaph.authority.webhooks;
+
+import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.PositionSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** A numbered sequence from which messages are made. */
+enum Feed {
+  EVENTS(Deliveries::getEvents, Deliveries.Builder::setEvents),
+  LAPSES(Deliveries::getLapses, Deliveries.Builder::setLapses),
+  ACKNOWLEDGED(Deliveries::getAcknowledged, Deliveries.Builder::setAcknowledged),
+  COMPLETED(Deliveries::getCompleted, Deliveries.Builder::setCompleted);
+
+  @SuppressWarnings("ImmutableEnumChecker") // A method reference has no state.
+  private final Function<Deliveries, PositionSet> getter;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final BiConsumer<Deliveries.Builder, PositionSet> setter;
+
+  Feed(
+      Function<Deliveries, PositionSet> getter,
+      BiConsumer<Deliveries.Builder, PositionSet> setter) {
+    this.getter = getter;
+    this.setter = setter;
+  }
+
+  /** The numbers that the endpoint is no longer owed. */
+  Positions done(Deliveries deliveries) {
+    return Positions.from(getter.apply(deliveries));
+  }
+
+  void add(Deliveries.Builder deliveries, Positions more) {
+    setter.accept(deliveries, done(deliveries.build()).plus(more).toMessage());
+  }
+}

@@ -1,0 +1,31 @@
+package dev.cenotaph.authority.webhooks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.Json;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One event, as an endpoint is told of it. */
+record Message(Key key, String type, long atMs, Map<String, ?> data) {
+  record Key(Feed feed, long number) {}
+
+  private record Body(String type, String timestamp, Map<String, ?> data) {}
+
+  /**
+   * The same at every attempt, from every node. The subject is part of it because a recovery that
+   * has lost entries gives their numbers to others.
+   */
+  String id(String clusterId) {
+    String identity = String.join(" ", clusterId, type, "" + key.number, "" + data.get("subject"));
+    return "msg_" + Hashing.sha256().hashString(identity, UTF_8).toString().substring(0, 32);
+  }
+
+  String body() {
+    Body body = new Body(type, Instant.ofEpochMilli(atMs).toString(), new TreeMap<>(data));
+    return Io.call(() -> Json.MAPPER.writeValueAsString(body));
+  }
+}

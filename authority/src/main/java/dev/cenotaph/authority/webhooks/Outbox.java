@@ -1,0 +1,191 @@
+package dev.cenotaph.authority.webhooks;
+
+import com.google.common.collect.Maps;
+import dev.cenotaph.authority.state.Catalog;
+import dev.cenotaph.authority.state.Catalog.Entry;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.Webhook;
+import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.StoreProgress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Works out, from one view, the next messages that an endpoint is owed. */
+final class Outbox {
+  private static final int MESSAGES_PER_FEED = 256;
+
+  /** Open erasures looked at in one round. The rounds take turns over a longer backlog. */
+  private static final int OPEN_PER_ROUND = 2048;
+
+  private static final Map<String, String> EVENT_TYPES =
+      Map.of(
+          "erasure_held", "erasure.held",
+          "erasure_cancelled", "erasure.cancelled",
+          "alert_raised", "alert.raised",
+          "alert_cleared", "alert.cleared");
+
+  /**
+   * The work of one round.
+   *
+   * @param passed the numbers looked at that need no message
+   * @param turn where the next round goes on looking at open erasures
+   */
+  record Round(List<Message> messages, Deliveries passed, long turn) {}
+
+  private final View view;
+  private final Catalog catalog;
+  private final Webhook endpoint;
+  private final Deliveries done;
+  private final List<Message> messages = new ArrayList<>();
+  private final Deliveries.Builder passed;
+
+  Outbox(View view, Webhook endpoint) {
+    this.view = view;
+    this.endpoint = endpoint;
+    catalog = view.catalog();
+    done = view.controls().deliveries(endpoint.name());
+    passed = done.toBuilder();
+    if (done.getEndpoint().isEmpty()) {
+      Positions earlier = Positions.range(1, catalog.lastBefore(endpoint.sinceMs()));
+      Feed.ACKNOWLEDGED.add(passed, earlier);
+      Feed.COMPLETED.add(passed, earlier);
+      passed.setEndpoint(endpoint.name());
+    }
+  }
+
+  /** At most how many messages are due now. */
+  long backlog() {
+    return Stream.of(Feed.values())
+        .map(feed -> feed == Feed.COMPLETED ? owed(feed).minus(catalog.unsettled()) : owed(feed))
+        .mapToLong(Positions::size)
+        .sum();
+  }
+
+  /** The next round, which leaves out the messages that are resting after a failure. */
+  Round next(Set<Message.Key> resting, long turn) {
+    Function<Feed, Positions> due =
+        feed ->
+            owed(feed)
+                .minus(
+                    Positions.of(
+                        resting.stream()
+                            .filter(key -> key.feed() == feed)
+                            .mapToLong(Message.Key::number)
+                            .toArray()));
+    Positions events = due.apply(Feed.EVENTS).lowest(MESSAGES_PER_FEED);
+    offer(Feed.EVENTS, events, view.controls().events(events).stream().flatMap(this::of));
+    Positions lapses = due.apply(Feed.LAPSES).lowest(MESSAGES_PER_FEED);
+    offer(
+        Feed.LAPSES,
+        lapses,
+        lapses.stream()
+            .mapToObj(number -> view.lapses(number - 1, 1).get(0))
+            .filter(lapse -> lapse.getFoundAtMs() >= endpoint.sinceMs())
+            .map(this::of));
+    // A completion is told only after its acknowledgement has been accepted.
+    Positions told = due.apply(Feed.COMPLETED).intersect(Feed.ACKNOWLEDGED.done(done));
+    Positions fences = due.apply(Feed.ACKNOWLEDGED).lowest(MESSAGES_PER_FEED);
+    offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(Outbox::acknowledged));
+    long nextTurn = offerCompleted(told, turn);
+    return new Round(List.copyOf(messages), passed.build(), nextTurn);
+  }
+
+  private long offerCompleted(Positions told, long turn) {
+    Positions unsettled = catalog.unsettled();
+    Positions waiting = told.intersect(unsettled).minus(Positions.range(1, turn));
+    Positions open = waiting.lowest(OPEN_PER_ROUND);
+    long[] complete =
+        catalog.entries(open).stream().filter(catalog::isComplete).mapToLong(Entry::id).toArray();
+    Positions ready = told.minus(unsettled).plus(Positions.of(complete)).lowest(MESSAGES_PER_FEED);
+    offer(Feed.COMPLETED, ready, catalog.entries(ready).stream().map(this::completed));
+    return open.equals(waiting) ? 0 : open.last();
+  }
+
+  private void offer(Feed feed, Positions lookedAt, Stream<Message> found) {
+    List<Message> made = found.toList();
+    messages.addAll(made);
+    long[] numbers = made.stream().mapToLong(message -> message.key().number()).toArray();
+    feed.add(passed, lookedAt.minus(Positions.of(numbers)));
+  }
+
+  private Positions owed(Feed feed) {
+    long last =
+        switch (feed) {
+          case EVENTS -> view.controls().saved().getEvents();
+          case LAPSES -> view.lapseCount();
+          case ACKNOWLEDGED, COMPLETED -> view.position();
+        };
+    return Positions.range(1, last).minus(feed.done(passed.build()));
+  }
+
+  private Stream<Message> of(Event event) {
+    String type = EVENT_TYPES.get(event.getType());
+    if (type == null || event.getAtMs() < endpoint.sinceMs()) {
+      return Stream.empty();
+    }
+    Map<String, Object> data = new HashMap<>(event.getDetailsMap());
+    // Why data is kept can be privileged, and the API has it for those who may know.
+    data.remove("reason");
+    data.put("subject", event.getSubject());
+    if (!event.getStore().isEmpty()) {
+      data.put("store", event.getStore());
+    }
+    return Stream.of(
+        new Message(new Message.Key(Feed.EVENTS, event.getNumber()), type, event.getAtMs(), data));
+  }
+
+  private Message of(Lapse lapse) {
+    return new Message(
+        new Message.Key(Feed.LAPSES, lapse.getNumber()),
+        "erasure.lapsed",
+        lapse.getFoundAtMs(),
+        Map.of(
+            "erasure_id", Long.toString(lapse.getErasureId()),
+            "subject", view.fences(lapse.getErasureId() - 1, 1).get(0).getSubject(),
+            "store", lapse.getStore(),
+            "rows", lapse.getRows()));
+  }
+
+  private static Message acknowledged(Entry entry) {
+    Message.Key key = new Message.Key(Feed.ACKNOWLEDGED, entry.id());
+    return new Message(key, "erasure.acknowledged", entry.intent().getAtMs(), data(entry));
+  }
+
+  private Message completed(Entry entry) {
+    Map<String, StoreProgress> stores = view.erasure(entry.id()).orElseThrow().getStoresMap();
+    Map<String, Object> data = data(entry);
+    data.put(
+        "unconfirmed_stores",
+        new TreeSet<>(Maps.filterValues(stores, store -> store.getVerifiedAtMs() == 0).keySet()));
+    long atMs =
+        stores.values().stream()
+            .mapToLong(StoreProgress::getVerifiedAtMs)
+            .reduce(entry.intent().getAtMs(), Math::max);
+    return new Message(
+        new Message.Key(Feed.COMPLETED, entry.id()), "erasure.completed", atMs, data);
+  }
+
+  private static Map<String, Object> data(Entry entry) {
+    Map<String, Object> data = new HashMap<>();
+    data.put("erasure_id", Long.toString(entry.id()));
+    data.put("subject", entry.subject());
+    data.put("generation", entry.generation());
+    if (!entry.intent().getTicket().isEmpty()) {
+      data.put("ticket", entry.intent().getTicket());
+    }
+    if (entry.intent().getRequest() != 0) {
+      data.put("request_id", HoldBook.requestId(entry.intent().getRequest()));
+    }
+    return data;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.Roll;
+import dev.cenotaph.protocol.v1.TokensGrpc;
+import dev.cenotaph.protocol.v1.WatchTokensRequest;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's {@link Grants} current, with a stream from every authority node. It runs apart
+ * from the gate, because a node that cannot serve must still know its operators.
+ */
+final class RollFollower implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RollFollower.class);
+  private static final Duration RETRY = Duration.ofMillis(250);
+
+  /** How long a store's node waits for a silent authority before it listens regardless. */
+  private static final long PATIENCE_S = 5;
+
+  private final NodeConfig config;
+  private final Grants grants;
+  private final ThreadLoop loop = new ThreadLoop("tokens");
+  private final List<ManagedChannel> channels;
+  private final Set<ManagedChannel> answered = new HashSet<>();
+  private final Set<ManagedChannel> tried = new HashSet<>();
+  private final CompletableFuture<Boolean> current = new CompletableFuture<>();
+  private Roll saved;
+
+  RollFollower(NodeConfig config, Grants grants) {
+    this.config = config;
+    this.grants = grants;
+    saved = grants.roll();
+    channels =
+        config.cluster().authority().stream().map(at -> Channels.peer(config, at.rpc())).toList();
+    // An authority node serves only once it has caught up, which brings it the roll.
+    if (config.self().store() != null) {
+      grants.currentAfter(current.completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS));
+    }
+    channels.forEach(channel -> loop.execute(() -> follow(channel)));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    channels.forEach(ManagedChannel::shutdownNow);
+  }
+
+  private void follow(ManagedChannel channel) {
+    WatchTokensRequest.Builder request = WatchTokensRequest.newBuilder();
+    grants.roll().getTokensList().stream()
+        .filter(token -> token.getRevokedIn() != 0)
+        .forEach(request::addRevoked);
+    channel.resetConnectBackoff();
+    TokensGrpc.newStub(channel)
+        .watch(
+            request.build(),
+            new StreamObserver<>() {
+              @Override
+              public void onNext(Roll roll) {
+                grants.learn(roll);
+                loop.execute(() -> heard(channel));
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                onCompleted();
+              }
+
+              @Override
+              public void onCompleted() {
+                loop.execute(() -> noteTried(channel));
+                loop.schedule(RETRY, () -> follow(channel));
+              }
+            });
+  }
+
+  private void heard(ManagedChannel channel) {
+    answered.add(channel);
+    noteTried(channel);
+    Roll roll = grants.roll();
+    if (!roll.equals(saved)) {
+      try {
+        SavedRoll.save(config, roll);
+        saved = roll;
+      } catch (IOException e) {
+        LOG.error("Cannot save the tokens; after a restart they come from the authority alone", e);
+      }
+    }
+  }
+
+  /** A change is acknowledged by a majority, so any other majority includes one that has it. */
+  private void noteTried(ManagedChannel channel) {
+    tried.add(channel);
+    if (answered.size() > channels.size() / 2 || tried.size() == channels.size()) {
+      current.complete(true);
+    }
+  }
+}

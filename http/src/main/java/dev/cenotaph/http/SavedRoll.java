@@ -1,0 +1,50 @@
+package dev.cenotaph.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.Roll;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+
+/** A node's own copy of the roll of tokens, so that a restart forgets no revocation. */
+public final class SavedRoll {
+  private static final int FORMAT = 1;
+
+  private record Contents(int format, String rollBase64) {
+    Contents {
+      checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    }
+  }
+
+  private SavedRoll() {}
+
+  /** The node's configured tokens, and all that it has heard of since. */
+  public static Grants load(NodeConfig config) {
+    Grants grants = new Grants(config.grants(), config.self().store());
+    if (Files.exists(file(config))) {
+      byte[] roll = Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);
+      grants.learn(Io.call(() -> Roll.parseFrom(roll)));
+    }
+    return grants;
+  }
+
+  static void save(NodeConfig config, Roll roll) throws IOException {
+    Contents contents =
+        new Contents(FORMAT, Base64.getEncoder().encodeToString(roll.toByteArray()));
+    DurableFiles.createFolder(file(config).resolveSibling(""));
+    DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(contents));
+  }
+
+  /** A store keeps it beside its log, which a restore leaves alone. */
+  private static Path file(NodeConfig config) {
+    NodeConfig.Folders folders = config.folders();
+    return Path.of(folders == null ? config.self().dataDir() : folders.log(), "tokens.json");
+  }
+}
