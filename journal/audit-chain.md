@@ -50,7 +50,7 @@ All on 8 cores of a shared machine, at a load average of 30 to 45. `docs/audit.m
   end came within seconds. There was no Raft in this run, and no run without the sealer to compare it with.
 - One subject's events from those 100M: p99 12 ms warm and 38 ms with the page cache dropped. In the first 1,000 calls,
   straight after the load, p99 was 45 ms and the slowest 190 ms, over the target of 100. The ids were short
-  (`cus-123456`); UUIDs take about 1.7 times the disk (`audit-layout.md`).
+  (`cus-123456`); with UUIDs, 90M events took 7,592 MiB (`audit-layout.md`).
 - 1M erasures in 10.4 s on three nodes: the sealing threads used 1.2 s of CPU and the loop that reads for them 0.3 s, of
   47.6 s in all.
 - Exporting those took 10.4 s. The guess was that each page of 1,000 fences waits for the leader; pages of 10,000 gave

@@ -22,7 +22,7 @@ Only the chosen options were built.
 One `AuditMachine` with no Raft applied commands of 500 events from 14 nodes, over 1M subjects with
 UUID ids. Every 10M events, 1,000 random subjects were listed. The machine was shared and overloaded
 (load average up to 114 on 32 cores), and the page cache was not dropped. The run was stopped for
-time at 90M, so 100M and a cold disk are unmeasured.
+time at 90M, and `audit-chain.md` has a later run to 100M.
 
 | events | applied/s | a subject's events | listing p50 / p99 / max, ms | 1,000 of a busy subject's, ms | disk, MiB |
 |---|---|---|---|---|---|
