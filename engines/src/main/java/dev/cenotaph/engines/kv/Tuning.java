@@ -27,7 +27,7 @@ import org.rocksdb.WriteOptions;
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final long CACHE_BYTES = 256 * MIB;
+  private static final long CACHE_BYTES = 128 * MIB;
 
   /** Small, because an insert costs what its walk through the skip list misses in the cache. */
   private static final long MEMTABLE_BYTES = 16 * MIB;
