@@ -76,6 +76,32 @@ The final options, 45M rows (6.8 GB), written as fast as possible for three minu
 in a store of 10M. A run paced at 150,000 writes/s for five minutes, before the change to the filters, also had no
 stall. Ten minutes has not been run.
 
+## Sorted writes
+
+The key-value engine takes more than one write for each client write, replicas included, so it was the largest engine cost
+once search was fixed. In a profile with the bench's own values and subjects, inserting into the skip list was 23% of the
+process, compaction 19%, flushing 12% and LZ4, within those two, 7%.
+
+`Staging` holds changes in 128 bins by hash and writes each out sorted when it fills. Reads do not merge it with RocksDB: they
+write out their own subjects first, so the sweeper and the verifier are unchanged. Sorted inserts do not care how large the
+memtable is, so it is 64 MiB again. 8M rows in batches of 100, side by side, load average 17:
+
+| Option | CPU µs a put, in all | In `apply` |
+|---|---|---|
+| Before | 4.5 | 1.8 |
+| Staged, 64 MiB memtables (profiler on) | 2.8 | 1.2 |
+| The same, no compression | 2.4 | 1.2 |
+
+Flushes now skip compression and compactions keep it, since real values compress though the bench's do not. At 24M rows, no
+compression and much lazier compaction (20 runs, merged 10 at a time) gave 3.7 µs against 3.8, and was dropped. The bins' lock is fair,
+because a flush takes it 128 times running; the slowest `apply` was 95 ms before that and 16 ms in a later, paced run.
+
+Ten minutes at 100,000/s (60M rows, 8.2 GB), at load averages that reached 61: it kept pace with no RocksDB stall, at 6.1 µs a put and
+1.5 GiB resident. The slowest `apply` took 182 ms. Then a first page took 136 µs of CPU, and 699,000 rows 390 ms to sweep and 3 to verify.
+
+**Missed:** 2 µs a put, and several hundred thousand absent subjects a second in a large store. One costs about 2 µs to sweep
+at 6M rows, 10 at 24M and 17 at 60M, and as much again to verify, because RocksDB probes each sorted run's filter in turn.
+
 ## The queue
 
 Records are keyed by job id, so that taking jobs is one sequential read, and a second table indexes them by subject.

@@ -1,4 +1,4 @@
-# Search: rows in RocksDB, words in four Lucene lanes
+# Search: rows in RocksDB, words in Lucene
 
 ## The problem
 
@@ -6,13 +6,13 @@ Up to 65,000 documents/s, a fifth of them overwrites. Listings must see every ea
 should each be swept and verified, index included, in about 50 ms. Lucene shows a write or a deletion only after a
 refresh, which flushes everything buffered.
 
-## The design
+## The first design: four lanes
 
 Rows live in the key-value engine, so a listing needs no refresh. The index is split by subject into four lanes, each
 refreshed about every 1,000 documents, so a verifier waits for one small flush in one lane. A crash can leave either half
 ahead, so every sweep goes to both, even if it removed no row, and the verifier counts in both.
 
-## What indexing costs
+### What indexing cost
 
 Lucene alone, in memory, on one thread: 400,000 documents of 32 to 400 bytes, words drawn evenly from 65,536. The figures are
 µs of thread CPU a document. All rows ran at the same time on a 32-core virtual machine that was **shared, at a load
@@ -33,7 +33,7 @@ Two guesses were wrong. Looking up the id for an overwrite was expected to domin
 expected to be several times cheaper, and save about a quarter, because adding gets dearer as the buffer grows. So a design with
 separate builders feeding `addIndexes` was not built. Positions stay, for phrases, and the merge floor is lowered.
 
-## The whole engine
+### The whole engine
 
 A throw-away program wrote 1.95M documents at up to 65,000/s, with an erasure for every 13,000. CPU is the whole process's,
 compiler included. Each row is one run, and the machine's load dominates the latencies.
@@ -53,9 +53,63 @@ difference was only about 100 MiB. The chosen mix takes the CPU of the first; it
 In the chosen version, 250,000 rows were swept in 284 ms and verified in 60 ms. A first page took 0.14 ms and a two-word query
 2.2 ms (medians).
 
-## Missed
+### What it missed
 
 - **65,000 documents/s with erasures in 50 ms is not shown.** The median met it in the one run on a quieter machine, and the
   tail never did. A saturated lane has up to 4 MiB of text queued ahead of the verifier. Measure again on an idle machine.
 - Absent subjects are slow in a full index: 100,000 took 2.1 s to sweep and 3.6 s to verify, since each is sought in every
   segment. A Bloom filter on the subject field is the next thing to try.
+
+## The second design: buffers that erasures can reach
+
+On an idle machine the whole cluster collapsed at about 90,000 writes/s, with erasures of 10 to 20 s, and this engine was
+the dearest by far. The first table shows why tuning could not help: small segments pay to flush and merge, and large
+ones pay in `addDocument`. Both had to go at once.
+
+- **An erasure flushes nothing.** Documents wait in our own buffer, where a sweep clears their bits and the verifier
+  counts them. Lucene buffers nothing, so a fresh reader is cheap, and one index replaces the four lanes.
+- **No `addDocument`.** The buffer keeps word numbers in arrival order. A counting sort inverts it, and Lucene writes it
+  through `addIndexes`. Positions and norms stay, so phrases and BM25 are unchanged.
+- **A segment is built aside** and added under a lock, with whatever was swept meanwhile, so that no count or patrol can
+  see an erased document come back for a moment.
+- **Overwrites are found by Bloom filter**, one for each segment, and deleted by document number.
+- **Plain ASCII skips the tokenizer.** A seeded test compares the short cut with Lucene's analyzer.
+
+A throw-away program fed the engine the bench's own values and subjects (`main.json`, a fifth overwrites) in batches of
+100, with an erasure every 13,000 rows and a flush every million. CPU is the whole process's after the first fifth of the
+run, less the generator's; it includes RocksDB and the compiler. The 32-core virtual machine was **shared**, and the same
+code cost 17 µs in one run and 30 in another, so compare only within a pair. Pairs overlapped in time.
+
+| Pair | Version | Rows | Rows/s | CPU µs each | Of that, engine loop | Sweep + verify, median and slowest |
+|---|---|---|---|---|---|---|
+| 1 | Four lanes | 0.6M | 17,600 | 93.8 | 2.8 | 132 ms, 1,061 ms |
+| 1 | Buffers (profiler on) | 2M | 129,000 | 16.6 | 6.2 | 0.7 ms, 11 ms |
+| 2 | Buffers | 3.5M | 61,400 | 33.6 | 12.0 | 1.2 ms, 30 ms |
+| 2 | **With `ShortWords`** (profiler on) | 3.5M | 87,500 | 29.5 | 6.7 | 1.3 ms, 35 ms |
+
+After the redesign a quarter of the profile was Lucene's `BytesRefHash`, almost all at the loads where it misses the cache. `ShortWords`
+packs a word into a long and overlaps a document's look-ups. What is left is mostly Lucene writing postings, once for the
+segment and once for the merge (18% each), and the compiler (18%).
+
+Considered and not built: many rows in one document, which saves no postings when words are drawn evenly; leaving
+overwritten documents in place, whose garbage has no bound; and dropping positions, which the first table prices at a tenth.
+
+### Ten minutes
+
+39M rows, asked for at 65,000/s, at load averages that reached 49 to 61: 29.6 µs a row; erasures 1.1 ms at the median, 64 ms at
+p99 and 625 ms at worst (a tenth are drawn by traffic, so some are huge); 12 GB on disk; 2.5 GiB resident at the peak, with a heap limit of
+1.75 GiB. RocksDB's cache was then halved to leave more room, and the run was not repeated.
+
+### Missed
+
+- **10 µs a document is not reached**, and the ten-minute run kept pace for eight minutes and ended 17 s behind. Whether the
+  machine's load or the index's size caused that was not established.
+- **Queries wait for the buffer.** Ten a second at 65,000 writes/s took 178 ms at the median and 457 ms at p99, and raised the
+  cost of a row from 30 to 44 µs. The cure is to search the buffer in place.
+- An absent subject took 3.7 µs to sweep and 3.2 to verify at 2M rows, but 17 and 16 at 39M. The key-value engine alone costs as much.
+
+### The bench's text
+
+It draws evenly from 65,536 words and cuts the last one short, so it is **harder than real text**, in which common words
+stay in the cache. It was left so. Text made by the same recipe compressed 1.63:1 with zlib and 2.31:1 with xz; with a Zipf
+exponent of 1 it compressed 2.30:1 and 2.96:1, past the 2:1 that a workload allows.
