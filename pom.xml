@@ -22,6 +22,7 @@
     <module>participant</module>
     <module>participant-contract</module>
     <module>agent</module>
+    <module>postgres</module>
     <module>engines</module>
     <module>store</module>
     <module>authority</module>

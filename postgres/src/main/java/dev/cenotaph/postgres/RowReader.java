@@ -1,0 +1,156 @@
+package dev.cenotaph.postgres;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * A subject's rows for an export, as JSON objects. A row's key is a JSON array of its table and its
+ * primary key, or its place in the table if it has none. A cursor is the last key given.
+ */
+final class RowReader {
+  private static final int PAGE_BYTES = 4 << 20;
+  private static final int INLINE_BYTES = 8 << 20;
+
+  private static final String KEY_COLUMNS =
+      """
+      SELECT 't.' || quote_ident(attname), format_type(atttypid, atttypmod)
+      FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
+      WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts
+        AND attrelid = indrelid AND attnum = number ORDER BY n""";
+
+  private static final String ROWS =
+      """
+      SELECT to_json(ARRAY[?, %s])::text, t.cenotaph_generation,
+        (to_jsonb(t.*) - 'cenotaph_generation')::text
+      FROM ONLY %s t WHERE %s AND %s ORDER BY %s LIMIT ?""";
+
+  private record Column(String name, String type) {}
+
+  /** One subject's rows whose keys compare so with {@code key}, or all if it is empty. */
+  private record Range(String subject, String comparison, List<String> key, int limit) {}
+
+  private final Database.Link link;
+
+  RowReader(Database database) throws IOException {
+    link = database.link("reads");
+  }
+
+  RowPage list(String subject, String cursor, int limit) throws IOException {
+    List<String> after = cursor.isEmpty() ? List.of() : parse(cursor);
+    Page page = new Page(limit);
+    return link.transaction(
+        sql -> {
+          List<Table> tables = Table.all(sql);
+          int first = after.isEmpty() ? 0 : indexOf(tables, after);
+          for (int i = first; i < tables.size() && !page.full(); i++) {
+            read(
+                sql,
+                tables.get(i),
+                new Range(subject, ">", i == first ? after : List.of(), limit),
+                page::add);
+          }
+          return page.build();
+        });
+  }
+
+  Optional<Row> get(String subject, String key) throws IOException {
+    List<String> parts = parse(key);
+    return link.transaction(
+        sql -> {
+          List<Table> tables = Table.all(sql);
+          List<Row> rows = new ArrayList<>();
+          read(
+              sql,
+              tables.get(indexOf(tables, parts)),
+              new Range(subject, "=", parts, 1),
+              rows::add);
+          return rows.stream().findFirst();
+        });
+  }
+
+  private static void read(Sql sql, Table table, Range range, Predicate<Row> wantsMore)
+      throws SQLException {
+    if (!table.type().canHold(range.subject)) {
+      return;
+    }
+    List<Column> key =
+        sql.list(KEY_COLUMNS, row -> new Column(row.getString(1), row.getString(2)), table.oid());
+    if (key.isEmpty()) {
+      key.add(new Column("t.ctid", "tid"));
+    }
+    String order = key.stream().map(Column::name).collect(joining(", "));
+    List<Object> values = new ArrayList<>(List.of(table.name(), range.subject, range.subject));
+    String bound = "true";
+    if (!range.key.isEmpty()) {
+      checkArgument(range.key.size() == key.size() + 1, "That is no key of %s", table.name());
+      values.addAll(range.key.subList(1, range.key.size()));
+      String given = key.stream().map(column -> "?::" + column.type).collect(joining(", "));
+      bound = "(%s) %s (%s)".formatted(order, range.comparison, given);
+    }
+    values.add(range.limit);
+    String texts = key.stream().map(column -> column.name + "::text").collect(joining(", "));
+    sql.stream(
+        ROWS.formatted(texts, table.name(), table.belongsTo("?"), bound, order),
+        found -> {
+          ByteString value = ByteString.copyFromUtf8(found.getString(3));
+          return wantsMore.test(
+              Row.newBuilder()
+                  .setSubject(range.subject)
+                  .setKey(found.getString(1))
+                  .setGeneration(found.getLong(2))
+                  .setValue(value)
+                  .setSize(value.size())
+                  .build());
+        },
+        values.toArray());
+  }
+
+  private static List<String> parse(String key) {
+    List<String> parts = List.of(Json.parse(key.getBytes(UTF_8), String[].class));
+    checkArgument(parts.size() > 1, "A key names a table and a row");
+    return parts;
+  }
+
+  private static int indexOf(List<Table> tables, List<String> key) {
+    int index = tables.stream().map(Table::name).toList().indexOf(key.get(0));
+    checkArgument(index >= 0, "No fenced table is named %s", key.get(0));
+    return index;
+  }
+
+  private static final class Page {
+    private final RowPage.Builder rows = RowPage.newBuilder();
+    private final int limit;
+    private long bytes;
+
+    Page(int limit) {
+      this.limit = limit;
+    }
+
+    boolean add(Row row) {
+      Row listed = row.getSize() > INLINE_BYTES ? row.toBuilder().clearValue().build() : row;
+      rows.addRows(listed).setNext(row.getKey());
+      bytes += listed.getSerializedSize();
+      return !full();
+    }
+
+    boolean full() {
+      return rows.getRowsCount() >= limit || bytes >= PAGE_BYTES;
+    }
+
+    RowPage build() {
+      return (full() ? rows : rows.clearNext()).build();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.cenotaph.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import dev.cenotaph.core.Io;
+import java.io.Closeable;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.postgresql.Driver;
+
+/** One connection, which is never opened again. Threads take turns at its transactions. */
+final class Sql implements Closeable {
+  private static final int ROWS_PER_FETCH = 256;
+
+  /** With row security off, a query that it would filter is an error instead. */
+  private static final String SETTINGS =
+      """
+      SET row_security = off; SET synchronous_commit = on; SET jit = off;
+      SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
+      SET lock_timeout = '2s'; SET statement_timeout = 0; SET idle_session_timeout = 0;
+      SET idle_in_transaction_session_timeout = '30s'; SET tcp_keepalives_idle = 10""";
+
+  interface Work<T> {
+    T run(Sql sql) throws SQLException, IOException;
+  }
+
+  interface Reader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  private final Connection connection;
+
+  private Sql(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** {@code patienceS} is how long an answer may take, or 0 for any time. */
+  static Sql connect(PostgresConfig config, String purpose, int patienceS) throws IOException {
+    Properties options = new Properties();
+    options.setProperty("ApplicationName", "cenotaph " + purpose);
+    options.setProperty("tcpKeepAlive", "true");
+    options.setProperty("socketTimeout", Integer.toString(patienceS));
+    // An error's detail can quote a row's key, and errors reach logs and the authority.
+    options.setProperty("logServerErrorDetail", "false");
+    try {
+      Connection connection = new Driver().connect(config.url(), options);
+      if (connection == null) {
+        throw new IllegalArgumentException("The url is not a valid PostgreSQL JDBC URL");
+      }
+      Sql sql = new Sql(connection);
+      sql.script(SETTINGS);
+      return sql;
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  static String resource(String name) {
+    return Io.call(() -> Resources.toString(Resources.getResource(Sql.class, name), UTF_8));
+  }
+
+  synchronized <T> T transaction(Work<T> work) throws IOException {
+    try {
+      connection.setAutoCommit(false);
+      try {
+        T result = work.run(this);
+        connection.commit();
+        return result;
+      } finally {
+        if (!connection.isClosed()) {
+          connection.rollback();
+          connection.setAutoCommit(true);
+        }
+      }
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** For work whose every statement is a transaction of its own. */
+  synchronized <T> T stepwise(Work<T> work) throws IOException {
+    try {
+      return work.run(this);
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  void script(String statements) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(statements);
+    }
+  }
+
+  void run(String statement, Object... values) throws SQLException {
+    try (PreparedStatement prepared = prepare(statement, values)) {
+      prepared.execute();
+    }
+  }
+
+  <T> List<T> list(String query, Reader<T> reader, Object... values) throws SQLException {
+    List<T> results = new ArrayList<>();
+    try (PreparedStatement prepared = prepare(query, values);
+        ResultSet rows = prepared.executeQuery()) {
+      while (rows.next()) {
+        results.add(reader.read(rows));
+      }
+    }
+    return results;
+  }
+
+  /** Fetches a few rows at a time, until {@code wantsMore} says no. */
+  void stream(String query, Reader<Boolean> wantsMore, Object... values) throws SQLException {
+    try (PreparedStatement prepared = prepare(query, values)) {
+      prepared.setFetchSize(ROWS_PER_FETCH);
+      try (ResultSet rows = prepared.executeQuery()) {
+        boolean more = true;
+        while (more && rows.next()) {
+          more = wantsMore.read(rows);
+        }
+      }
+    }
+  }
+
+  <T> T one(String query, Reader<T> reader, Object... values) throws SQLException {
+    List<T> rows = list(query, reader, values);
+    if (rows.size() != 1) {
+      throw new SQLException("Expected one row, not " + rows.size() + ", from " + query);
+    }
+    return rows.get(0);
+  }
+
+  long number(String query, Object... values) throws SQLException {
+    return one(query, row -> row.getLong(1), values);
+  }
+
+  boolean holds(String query, Object... values) throws SQLException {
+    return one(query, row -> row.getBoolean(1), values);
+  }
+
+  List<String> texts(String query, Object... values) throws SQLException {
+    return list(query, row -> row.getString(1), values);
+  }
+
+  boolean lost() throws SQLException {
+    return connection.isClosed();
+  }
+
+  private PreparedStatement prepare(String text, Object... values) throws SQLException {
+    PreparedStatement prepared = connection.prepareStatement(text);
+    for (int i = 0; i < values.length; i++) {
+      prepared.setObject(i + 1, values[i]);
+    }
+    return prepared;
+  }
+
+  private static IOException failure(SQLException e) {
+    return new IOException("PostgreSQL: " + e.getMessage(), e);
+  }
+
+  /** Any thread may call, and a statement that is running fails. */
+  @Override
+  public void close() throws IOException {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+-- What breaks the fence: each row is an object and what is wrong with it.
+WITH member AS (
+  SELECT m.root, m.subject, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation)
+SELECT 'table ' || relation::oid, 'was attached and has been dropped; attach again'
+FROM cenotaph.attached WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation)
+UNION ALL
+SELECT oid::regclass::text, 'is a foreign table, which cannot be fenced'
+FROM member WHERE relkind = 'f'
+UNION ALL
+SELECT oid::regclass::text, 'has lost its subject or generation column; attach again'
+FROM member m WHERE 2 <> (SELECT count(*) FROM pg_attribute WHERE attrelid = m.oid
+  AND (attname = subject OR (attname = 'cenotaph_generation' AND attnotnull)))
+UNION ALL
+SELECT oid::regclass::text, 'has row-level security disabled or not forced; attach again'
+FROM member WHERE NOT (relrowsecurity AND relforcerowsecurity)
+UNION ALL
+SELECT oid::regclass::text, 'has lost the policy cenotaph_fence, or it was altered; attach again'
+FROM member m WHERE NOT EXISTS (
+  SELECT FROM pg_policy p WHERE polrelid = m.oid AND polname = 'cenotaph_fence'
+    AND NOT polpermissive AND polcmd = '*' AND polroles = '{0}'
+    AND strpos(polqual::text, ':funcid ' || 'cenotaph.shows'::regproc::oid || ' ') > 0
+    AND strpos(polwithcheck::text, ':funcid ' || 'cenotaph.admit'::regproc::oid || ' ') > 0)
+UNION ALL
+SELECT oid::regclass::text, 'has the trigger zzz_cenotaph missing or not always enabled; attach again'
+FROM member m WHERE NOT EXISTS (
+  SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgname = 'zzz_cenotaph' AND tgenabled = 'A')
+UNION ALL
+-- Bits 1 and 2 are ROW and BEFORE, and 4 and 16 are INSERT and UPDATE.
+SELECT m.oid::regclass::text, format('has the trigger %I, which can change a row after it is judged; '
+  'give it a name that sorts before zzz_cenotaph', tgname)
+FROM member m JOIN pg_trigger ON tgrelid = m.oid
+WHERE tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled <> 'D' AND tgname > 'zzz_cenotaph'
+UNION ALL
+-- The policy would be skipped for the owner, and the trigger for the caller.
+SELECT DISTINCT v.oid::regclass::text, format('lets others write to %s as %I, who bypasses row-level '
+  'security; set security_invoker on the view, or change its owner', m.oid::regclass, o.rolname)
+FROM member m JOIN pg_depend d ON d.refobjid = m.oid AND d.classid = 'pg_rewrite'::regclass
+JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class v ON v.oid = r.ev_class AND v.oid <> m.oid
+JOIN pg_roles o ON o.oid = v.relowner AND (o.rolsuper OR o.rolbypassrls)
+WHERE (r.ev_type <> '1' OR (pg_relation_is_updatable(v.oid, false) <> 0 AND NOT EXISTS (
+    SELECT FROM pg_options_to_table(v.reloptions)
+    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END)))
+  AND EXISTS (SELECT FROM pg_roles u WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
+    AND has_any_column_privilege(u.oid, v.oid, 'INSERT, UPDATE'))
+UNION ALL
+SELECT 'cenotaph', 'is an event trigger that must be enabled, to fence new partitions'
+WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph' AND evtenabled IN ('A', 'O'))
+UNION ALL
+SELECT name, 'is off, so a crash can keep the progress and bring back swept rows'
+FROM unnest(ARRAY['fsync']) name WHERE current_setting(name) = 'off'

@@ -1,0 +1,47 @@
+-- What weakens the promise without breaking the fence.
+WITH member AS (
+  SELECT m.root, m.subject, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
+outsider AS (
+  SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link')
+    AND NOT relispartition AND c.oid NOT IN (SELECT oid FROM member))
+-- The role that initdb made has the oid 10.
+SELECT rolname::text, 'bypasses row-level security, so it can read erased rows until they are swept'
+FROM pg_roles r WHERE (rolsuper OR rolbypassrls) AND rolname <> current_user AND r.oid <> 10
+  AND EXISTS (SELECT FROM member m WHERE has_any_column_privilege(r.oid, m.oid, 'SELECT'))
+UNION ALL
+SELECT oid::regclass::text, format('has no index that begins with its subject, so each sweep reads '
+  'all of it; CREATE INDEX CONCURRENTLY ON %s (%I)', oid::regclass, subject)
+FROM member m WHERE relkind = 'r' AND NOT EXISTS (
+  SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+  WHERE indrelid = m.oid AND attname = subject AND indisvalid AND indpred IS NULL)
+UNION ALL
+SELECT DISTINCT k.conrelid::regclass::text, format('has no index for the foreign key %I, so it is '
+  'read in full for each row swept from %s', k.conname, k.confrelid::regclass)
+FROM pg_constraint k JOIN member m ON m.oid = k.confrelid
+WHERE k.contype = 'f' AND k.conparentid = 0 AND NOT EXISTS (
+  SELECT FROM pg_index WHERE indrelid = k.conrelid AND indkey[0] = ANY (k.conkey) AND indisvalid)
+UNION ALL
+SELECT oid::regclass::text, 'looks left out: it has the column of a subject, or refers to a fenced table'
+FROM outsider o WHERE relkind IN ('r', 'p', 'f') AND (
+  EXISTS (SELECT FROM pg_attribute WHERE attrelid = o.oid AND (attname = 'cenotaph_generation'
+    OR attname IN (SELECT subject FROM member WHERE subject <> 'id')))
+  OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = o.oid AND confrelid IN (SELECT oid FROM member)))
+UNION ALL
+SELECT DISTINCT v.oid::regclass::text, CASE v.relkind
+  WHEN 'm' THEN 'is a materialized view, whose copy of fenced rows is not swept'
+  ELSE 'reads fenced rows as an owner who bypasses row-level security; set security_invoker on it' END
+FROM member m JOIN pg_depend d ON d.refobjid = m.oid AND d.classid = 'pg_rewrite'::regclass
+JOIN pg_rewrite r ON r.oid = d.objid JOIN outsider v ON v.oid = r.ev_class
+JOIN pg_roles o ON o.oid = v.relowner
+WHERE v.relkind = 'm' OR (v.relkind = 'v' AND (o.rolsuper OR o.rolbypassrls) AND NOT EXISTS (
+  SELECT FROM pg_options_to_table(v.reloptions)
+  WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END))
+UNION ALL
+SELECT DISTINCT pubname::text, 'publishes fenced rows; each subscriber must be a store of its own'
+FROM pg_publication_tables WHERE format('%I.%I', schemaname, tablename)::regclass IN (SELECT oid FROM member)
+UNION ALL
+SELECT m.oid::regclass::text, 'has a permissive policy of its own, which cenotaph_anyone makes void; '
+  'drop cenotaph_anyone'
+FROM member m WHERE EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND polname = 'cenotaph_anyone')
+  AND EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND polpermissive AND polname !~ '^cenotaph_')
