@@ -19,6 +19,7 @@ import dev.cenotaph.protocol.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,7 @@ final class Site {
                 : new Plan(topology, basePort));
     Relay relay = isolates ? new Relay(layout.cluster().nodes(), folder.resolve("hosts")) : null;
     LocalCluster cluster =
-        relay == null ? LocalCluster.of(layout) : LocalCluster.of(layout, relay::jvmOptions);
+        LocalCluster.attached(layout, relay == null ? node -> List.of() : relay::jvmOptions);
     machine = new Machine(cluster, relay, folder.resolve("disks"));
     return layout.cluster();
   }

@@ -40,6 +40,7 @@ public final class NodeProcess {
       try (NodeLock ignored = NodeLock.acquire(config);
           RollFollower unused = new RollFollower(config, node.grants())) {
         AutoCloseable running = starter.start(node);
+        BackgroundThreads.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));
         new CountDownLatch(1).await();
       }

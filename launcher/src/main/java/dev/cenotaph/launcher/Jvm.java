@@ -81,7 +81,8 @@ final class Jvm {
     List<String> options =
         new ArrayList<>(
             List.of(
-                "-Xms" + heapMib / 8 + "m",
+                "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
+                "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",
                 "-Xmx" + heapMib + "m",
                 "-XX:MaxDirectMemorySize=" + MAX_DIRECT_MIB + "m",
                 "-XX:ActiveProcessorCount=" + seen,
@@ -90,12 +91,27 @@ final class Jvm {
                 "-XX:+UseTransparentHugePages"));
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
-            ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+            ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
+            : fewShortPauses(heapMib));
     if (nodes * CORES_FOR_FULL_COMPILING > cores) {
       options.addAll(BRIEF_COMPILING);
     }
     return options;
+  }
+
+  /**
+   * A request's objects die young and the rest live long, so a large young generation that promotes
+   * at once copies little, and rarely. Touching it first keeps page faults off the write path.
+   */
+  private static List<String> fewShortPauses(long heapMib) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-Xms" + heapMib * 2 / 7 + "m",
+        "-Xmn" + heapMib / 7 + "m",
+        "-XX:MaxTenuringThreshold=1",
+        "-XX:+AlwaysPreTouch",
+        "-XX:MaxGCPauseMillis=10",
+        "-XX:-UseDynamicNumberOfCompilerThreads");
   }
 
   private static String mainClass(NodeSpec node) {

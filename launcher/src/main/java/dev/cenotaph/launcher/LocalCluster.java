@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -48,7 +49,18 @@ public final class LocalCluster {
 
   /** A cluster of other programs. A command's last argument must be the node's node.json. */
   public static LocalCluster running(Layout layout, Function<String, List<String>> command) {
-    return new LocalCluster(layout, command);
+    // In a session of its own, a node outlives the terminal and ignores its Ctrl-C.
+    return new LocalCluster(
+        layout,
+        node -> ImmutableList.<String>builder().add("setsid").addAll(command.apply(node)).build());
+  }
+
+  /**
+   * Like {@link #of}, with the nodes in this process's session. Linux shares the cores out by
+   * session first, so a load generator beside detached nodes would get only one node's share.
+   */
+  public static LocalCluster attached(Layout layout, Function<String, List<String>> jvmOptions) {
+    return new LocalCluster(layout, node -> Jvm.command(layout, node, jvmOptions.apply(node)));
   }
 
   public Layout layout() {

@@ -24,7 +24,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -73,11 +72,8 @@ public final class LocalNode {
       MoreFiles.deleteDirectoryContents(
           Files.createDirectories(folder.temporary()), RecursiveDeleteOption.ALLOW_INSECURE);
       outputStart = folder.output().toFile().length();
-      // In a session of its own, the node outlives the terminal and ignores its Ctrl-C.
-      List<String> detached = new ArrayList<>(List.of("setsid"));
-      detached.addAll(command.get());
       ProcessBuilder builder =
-          new ProcessBuilder(detached)
+          new ProcessBuilder(command.get())
               .directory(folder.path().toFile())
               .redirectInput(new File("/dev/null"))
               .redirectErrorStream(true)
