@@ -256,7 +256,8 @@ public final class Participant {
     saga = new Saga(identity, fences, tools, receipts, env.loops(), this::advance);
     saga.resume(own, record);
     Lapses lapses = new Lapses(receipts, saga, env.metrics());
-    Post post = new Post(identity, fences, tools, receipts, lapses, env.loops(), env.metrics());
+    Post post =
+        new Post(identity, fences, barrier, tools, receipts, lapses, env.loops(), env.metrics());
     watch = new Watch(post, custody, record.getCustody());
     divergence.judge(fences.position(), record.getHead());
     lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));

@@ -116,7 +116,20 @@ final class Patrol {
           return new Step(stretch, suspects, loop.nanos() - began);
         },
         step -> {
-          Suspects suspects = step.suspects;
+          if (step.suspects.rows().isEmpty()) {
+            advance(current, step);
+          } else {
+            post.withFreshFences(() -> judgeAgain(current, step, confirmed));
+          }
+        },
+        this::failed);
+  }
+
+  private void judgeAgain(PatrolPass.Builder current, Step first, Positions confirmed) {
+    worker.call(
+        () -> Suspects.among(first.suspects.rows(), post.fences(), confirmed),
+        suspects -> {
+          Step step = new Step(first.stretch, suspects, first.workNanos);
           if (suspects.rows().isEmpty()) {
             advance(current, step);
           } else {

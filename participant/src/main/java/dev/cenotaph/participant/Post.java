@@ -3,17 +3,21 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.function.Function;
 
 /** What the parts of a {@link Watch} share. */
 record Post(
     Identity identity,
     FenceLog fences,
+    Barrier barrier,
     SweepPass.Tools tools,
     Receipts receipts,
     Lapses lapses,
     Function<String, Loop> loops,
     MeterRegistry metrics) {
+  private static final Duration POLL = Duration.ofMillis(10);
+
   /** The gate's loop. */
   Loop loop() {
     return tools.engineWorker().home();
@@ -21,5 +25,23 @@ record Post(
 
   Worker newWorker(String name) {
     return new Worker(loops.apply(name), loop());
+  }
+
+  /**
+   * Runs a task once the node holds every fence acknowledged before the call. Without that, a row
+   * could be blamed on an erasure whose subject had been reopened.
+   */
+  void withFreshFences(Runnable task) {
+    long round = barrier.nextRound();
+    barrier.request();
+    once(round, task);
+  }
+
+  private void once(long round, Runnable task) {
+    if (barrier.passed() >= round) {
+      task.run();
+    } else {
+      loop().schedule(POLL, () -> once(round, task));
+    }
   }
 }

@@ -13,8 +13,8 @@ import java.util.List;
 
 /** Has the verifier count an erasure's rows again when an operator asks. Gate loop only. */
 final class Rechecks {
-  /** {@code steady} is false if the subject was reopened meanwhile, and new rows may be counted. */
-  private record Count(long rows, boolean steady) {}
+  /** It holds only if the subject is still at this generation; otherwise new rows may be in it. */
+  private record Count(long rows, String subject, long generation) {}
 
   private final Post post;
   private final Worker worker;
@@ -52,17 +52,23 @@ final class Rechecks {
         RecheckResult.newBuilder().setNumber(order.getNumber()).setPosition(position);
     worker.call(
         () -> count(position),
-        count -> {
-          if (!count.steady || finds.seen().contains(position)) {
-            busy = false;
-            return;
-          }
-          if (confirmed && count.rows > 0) {
-            post.lapses()
-                .found(ImmutableSortedMap.of(position, count.rows), Find.Finder.RECHECK, () -> {});
-          }
-          answer(result.setRows(count.rows));
-        },
+        count ->
+            post.withFreshFences(
+                () -> {
+                  if (post.fences().generation(count.subject) != count.generation
+                      || finds.seen().contains(position)) {
+                    busy = false;
+                    return;
+                  }
+                  if (confirmed && count.rows > 0) {
+                    post.lapses()
+                        .found(
+                            ImmutableSortedMap.of(position, count.rows),
+                            Find.Finder.RECHECK,
+                            () -> {});
+                  }
+                  answer(result.setRows(count.rows));
+                }),
         error -> answer(result.setError(Receipts.shortened("The check failed: " + error))));
   }
 
@@ -77,7 +83,7 @@ final class Rechecks {
             ? Generations.deadThrough(generation)
             : tombstone.getGeneration();
     long rows = post.tools().verifier().count(List.of(new Target(subject, through)))[0];
-    return new Count(rows, fences.generation(subject) == generation);
+    return new Count(rows, subject, generation);
   }
 
   private void answer(RecheckResult.Builder result) {
