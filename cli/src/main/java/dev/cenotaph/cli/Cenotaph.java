@@ -10,6 +10,14 @@ import dev.cenotaph.cli.cluster.ScrubCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
+import dev.cenotaph.cli.controls.AlertsCommand;
+import dev.cenotaph.cli.controls.CancelCommand;
+import dev.cenotaph.cli.controls.ErasuresCommand;
+import dev.cenotaph.cli.controls.HoldCommands;
+import dev.cenotaph.cli.controls.RetryCommand;
+import dev.cenotaph.cli.controls.StoreCommands;
+import dev.cenotaph.cli.controls.TokenCommands;
+import dev.cenotaph.cli.controls.WebhookCommands;
 import dev.cenotaph.cli.demo.DemoCommand;
 import dev.cenotaph.cli.operator.AuditCommand;
 import dev.cenotaph.cli.operator.EraseCommand;
@@ -55,6 +63,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExportCommand.class,
       AuditCommand.class,
       ReopenCommand.class,
+      ErasuresCommand.class,
+      CancelCommand.class,
+      RetryCommand.class,
+      AlertsCommand.class,
+      HoldCommands.class,
+      StoreCommands.class,
+      TokenCommands.class,
+      WebhookCommands.class,
       RecheckCommand.class,
       PurgeCommand.class,
       CertificateCommand.class,

@@ -35,9 +35,7 @@ public final class Amendments {
     checkArgument(
         layout.cluster().caPem() == null,
         "Add the store to the topology, and run \"cenotaph init\" again first");
-    checkArgument(
-        store.primary() == null || old.store(store.primary()).primary() == null,
-        "A replica cannot be a primary");
+
     Topology topology = new Topology(old.authority().size(), append(old.stores(), List.of(store)));
     List<NodeSpec> added = new ArrayList<>();
     int port =

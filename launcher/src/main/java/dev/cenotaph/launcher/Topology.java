@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** How many authority nodes a cluster has, and which stores. */
 public record Topology(int authorityNodes, List<StoreSpec> stores) {
@@ -46,6 +48,30 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
   public static Topology read(Path file) {
     return TopologyFile.read(file, TopologyFile::onOneMachine);
+  }
+
+  /** A store to add, with the defaults of a topology file. A replica takes after its primary. */
+  public static StoreSpec describe(
+      String name, @Nullable StoreKind kind, int shards, @Nullable StoreSpec primary) {
+    TopologyFile file =
+        primary == null
+            ? new TopologyFile(
+                null,
+                List.of(new TopologyFile.Store(name, kind, null)),
+                Map.of(name, shards),
+                null,
+                null,
+                null)
+            : new TopologyFile(
+                null,
+                List.of(
+                    new TopologyFile.Store(name, kind, primary.name()),
+                    new TopologyFile.Store(primary.name(), primary.kind(), primary.primary())),
+                Map.of(primary.name(), primary.shards()),
+                null,
+                Map.of(primary.name(), primary.schedule()),
+                null);
+    return file.resolve().stores().get(0);
   }
 
   /** Every node, the authority's first, and a store's in shard order. */

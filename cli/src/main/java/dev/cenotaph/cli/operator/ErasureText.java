@@ -3,6 +3,7 @@ package dev.cenotaph.cli.operator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** An erasure in words. */
 final class ErasureText {
@@ -22,6 +23,9 @@ final class ErasureText {
 
   /** The headline and a line for each store, from the HTTP API's form of an erasure. */
   static String full(JsonNode erasure) {
+    if (!erasure.hasNonNull("generation")) {
+      return notErased(erasure);
+    }
     List<String> pending =
         erasure.path("pending_stores").valueStream().map(JsonNode::asText).toList();
     List<String> lines = new ArrayList<>();
@@ -44,6 +48,22 @@ final class ErasureText {
   private static String lapses(JsonNode progress) {
     int lapses = progress.path("lapses").asInt();
     return lapses == 0 ? "" : " (" + lapses + (lapses == 1 ? " lapse)" : " lapses)");
+  }
+
+  private static String notErased(JsonNode request) {
+    String head =
+        "Request %s to erase %s is %s; nothing is erased."
+            .formatted(
+                request.path("id").asText(),
+                request.path("subject").asText(),
+                request.path("state").asText());
+    return request
+        .path("holds")
+        .valueStream()
+        .map(
+            hold ->
+                "\n  Hold %s: %s".formatted(hold.path("id").asText(), hold.path("reason").asText()))
+        .collect(Collectors.joining("", head, ""));
   }
 
   private static String verified(JsonNode progress) {

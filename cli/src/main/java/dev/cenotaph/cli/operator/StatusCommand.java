@@ -37,8 +37,11 @@ public final class StatusCommand extends ClusterCommand {
   @Parameters(paramLabel = "SUBJECT", arity = "0..1", description = "A subject's id.")
   @Nullable String subject;
 
-  @Option(names = "--erasure", paramLabel = "ID", description = "An erasure's id.")
-  @Nullable Long erasureId;
+  @Option(
+      names = "--erasure",
+      paramLabel = "ID",
+      description = "An erasure's id, or a held request's.")
+  @Nullable String erasureId;
 
   @Override
   protected void run() throws IOException {
@@ -47,7 +50,7 @@ public final class StatusCommand extends ClusterCommand {
     if (subject != null) {
       showSubject(api, subject);
     } else if (erasureId != null) {
-      JsonNode erasure = api.erasure(erasureId);
+      JsonNode erasure = api.get("/v1/erasures/" + HttpApi.encode(erasureId));
       print(erasure, ErasureText.full(erasure));
     } else {
       showNodes(api);
@@ -62,8 +65,7 @@ public final class StatusCommand extends ClusterCommand {
                 id,
                 state.path("erased").asBoolean() ? "erased" : "live",
                 state.path("generation").asLong());
-    List<Long> erasures = api.erasuresOf(id);
-    JsonNode erasure = erasures.isEmpty() ? null : api.erasure(erasures.get(erasures.size() - 1));
+    JsonNode erasure = api.latestOf(id);
     print(
         state.set("erasure", erasure),
         erasure == null ? text : text + "\n" + ErasureText.full(erasure));

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -60,11 +62,25 @@ public final class HttpApi {
     return RowCounts.of(json(askAuthority("/v1/subjects/" + encode(subject) + "/preview")));
   }
 
-  /** The ids of a subject's erasures, oldest first. */
+  /** The ids of a subject's erasures, oldest first. A held request is not one. */
   public List<Long> erasuresOf(String subject) throws IOException {
-    List<Long> ids = new ArrayList<>();
-    list("/v1/erasures?subject=" + encode(subject), item -> ids.add(item.path("id").asLong()));
-    return ids;
+    return Lists.reverse(requestsOf(subject)).stream()
+        .filter(item -> item.hasNonNull("generation"))
+        .map(item -> item.path("id").asLong())
+        .toList();
+  }
+
+  /** A subject's request that is held, or else its latest erasure, or null. */
+  public @Nullable JsonNode latestOf(String subject) throws IOException {
+    List<JsonNode> all = requestsOf(subject);
+    return all.isEmpty() ? null : get("/v1/erasures/" + all.get(0).path("id").asText());
+  }
+
+  private List<JsonNode> requestsOf(String subject) throws IOException {
+    List<JsonNode> all = new ArrayList<>();
+    list("/v1/erasures?subject=" + encode(subject), all::add);
+    all.removeIf(item -> item.path("state").asText().equals("cancelled"));
+    return all;
   }
 
   public void audit(String subject, Consumer<JsonNode> events) throws IOException {
@@ -72,15 +88,33 @@ public final class HttpApi {
   }
 
   void list(String first, Consumer<JsonNode> items) throws IOException {
+    list(first, Long.MAX_VALUE, items);
+  }
+
+  /** Passes on up to {@code most} items of a list, and returns whether there may be more. */
+  public boolean list(String first, long most, Consumer<JsonNode> items) throws IOException {
     String path = first;
+    long left = most;
     while (true) {
-      JsonNode page = json(askAuthority(path));
-      page.path("items").forEach(items);
-      if (!page.hasNonNull("next")) {
-        return;
+      JsonNode page = get(path);
+      page.path("items").valueStream().limit(left).forEach(items);
+      left -= page.path("items").size();
+      if (left <= 0 || !page.hasNonNull("next")) {
+        return left < 0 || page.hasNonNull("next");
       }
-      path = first + "&cursor=" + URLEncoder.encode(page.get("next").asText(), UTF_8);
+      String cursor = URLEncoder.encode(page.get("next").asText(), UTF_8);
+      path = first + (first.contains("?") ? "&" : "?") + "cursor=" + cursor;
     }
+  }
+
+  public JsonNode get(String path) throws IOException {
+    return json(askAuthority(path));
+  }
+
+  /** Sends a record or map as JSON, to the next authority node too if the outcome is unknown. */
+  public JsonNode post(String path, Object body) throws IOException {
+    byte[] bytes = Json.MAPPER.writeValueAsBytes(body);
+    return json(askAuthority(node -> send(node, "POST", path, AUTHORITY_TIMEOUT, bytes)));
   }
 
   /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */
@@ -174,12 +208,16 @@ public final class HttpApi {
   }
 
   private InputStream askAuthority(String method, String path, Duration timeout) {
+    return askAuthority(node -> send(node, method, path, timeout));
+  }
+
+  private InputStream askAuthority(Function<NodeSpec, InputStream> call) {
     List<String> refusals = new ArrayList<>();
     List<NodeSpec> nodes = cluster.authority();
     for (int tried = 0, first = preferred; tried < nodes.size(); tried++) {
       int node = (first + tried) % nodes.size();
       try {
-        InputStream answer = send(nodes.get(node), method, path, timeout);
+        InputStream answer = call.apply(nodes.get(node));
         preferred = node;
         return answer;
       } catch (Failure e) {
@@ -192,8 +230,13 @@ public final class HttpApi {
     throw Failure.unavailable(String.join("; ", refusals.stream().distinct().toList()));
   }
 
-  // HttpURLConnection, because java.net.http.HttpClient takes longer to set up than a command runs.
   private InputStream send(NodeSpec node, String method, String path, Duration timeout) {
+    return send(node, method, path, timeout, new byte[0]);
+  }
+
+  // HttpURLConnection, because java.net.http.HttpClient takes longer to set up than a command runs.
+  private InputStream send(
+      NodeSpec node, String method, String path, Duration timeout, byte[] body) {
     try {
       HttpURLConnection call =
           (HttpURLConnection) URI.create(node.http() + path).toURL().openConnection(Proxy.NO_PROXY);
@@ -204,6 +247,13 @@ public final class HttpApi {
       call.setRequestProperty("Authorization", "Bearer " + token);
       call.setConnectTimeout(Math.toIntExact(CONNECT_TIMEOUT.toMillis()));
       call.setReadTimeout(Math.toIntExact(timeout.toMillis()));
+      if (body.length > 0) {
+        call.setDoOutput(true);
+        call.setRequestProperty("Content-Type", "application/json");
+        try (OutputStream out = call.getOutputStream()) {
+          out.write(body);
+        }
+      }
       if (call.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST) {
         return call.getInputStream();
       }
@@ -222,7 +272,7 @@ public final class HttpApi {
   }
 
   /** A valid id has no space, so form encoding suits a path too, once dots cannot mean "up". */
-  private static String encode(String subject) {
+  public static String encode(String subject) {
     return URLEncoder.encode(Ids.subject(subject), UTF_8).replace(".", "%2E");
   }
 }

@@ -112,7 +112,10 @@ final class StoreRoutes {
     Answers.when(
         call,
         requests.take(max, visibility, seconds(take.waitS(), Duration.ZERO)),
-        jobs -> rows.write(call, new Page(jobs, "")));
+        jobs -> {
+          Routes.recheck(call);
+          rows.write(call, new Page(jobs, ""));
+        });
   }
 
   private void ack(Context call) {

@@ -1,0 +1,107 @@
+package dev.cenotaph.cli.controls;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.launcher.Amendments;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "add",
+    description = {
+      "Register a store with a running cluster. Every open and later erasure then waits for it.",
+      "On one machine, this lays the store out and starts it. For a cluster from \"cenotaph init\", add the store to the topology and run init again first."
+    },
+    footer = {
+      "  cenotaph store add notes --kind key-value --shards 2 --dir run",
+      "  cenotaph store add notes-copy --primary notes --dir run",
+      "  cenotaph store add notes --dir production"
+    })
+final class AddStoreCommand extends StoreCommands.OneStore {
+  @Option(names = "--kind", paramLabel = "KIND", description = "As in a topology file.")
+  @Nullable String kind;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: 1.")
+  int shards = 1;
+
+  @Option(
+      names = "--primary",
+      paramLabel = "STORE",
+      description = "Make it a replica of this store.")
+  @Nullable String primary;
+
+  @Override
+  protected void run() throws IOException {
+    HttpApi api = httpApi();
+    // Before any file changes, so that a name which is taken, or a bad token, leaves none behind.
+    checkArgument(
+        api.get("/v1/me").path("role").asText().equals("operator"),
+        "This needs an operator's token");
+    for (JsonNode known : api.get("/v1/stores").path("items")) {
+      checkArgument(
+          !known.path("name").asText().equals(store) || !known.hasNonNull("retired_at"),
+          "%s was retired; choose another name",
+          store);
+    }
+    ClusterMap map = clusterFile().map();
+    if (map.nodesOf(store).isEmpty()) {
+      checkArgument(
+          clusterFile().caPem() == null,
+          "Add %s to the topology, and run \"cenotaph init\" again first",
+          store);
+      Amendments.addStore(Layout.open(dir), described(map));
+    } else if (kind != null || primary != null) {
+      StoreSpec laidOut = map.store(store);
+      StoreSpec asked = described(map);
+      checkArgument(
+          asked.kind() == laidOut.kind()
+              && asked.shards() == laidOut.shards()
+              && Objects.equals(asked.primary(), laidOut.primary()),
+          "%s exists, with another kind, primary or number of shards",
+          store);
+    }
+    JsonNode added = api.post("/v1/stores", Amendments.joinOf(dir, store));
+    print(added, store + " is registered" + start());
+  }
+
+  private StoreSpec described(ClusterMap map) {
+    checkArgument(
+        kind == null || kind.matches("key-value|append-log|blob|search|queue|external"),
+        "--kind is key-value, append-log, blob, search, queue or external");
+    StoreKind parsed = kind == null ? null : Json.MAPPER.convertValue(kind, StoreKind.class);
+    return Topology.describe(store, parsed, shards, primary == null ? null : map.store(primary));
+  }
+
+  private String start() throws IOException {
+    if (clusterFile().caPem() != null) {
+      return ". Copy its hosts' bundles, and run \"cenotaph up\" there.";
+    }
+    LocalCluster cluster = localCluster();
+    List<String> nodes = Lists.transform(clusterFile().map().nodesOf(store), NodeSpec::name);
+    if (cluster.layout().isAgent(nodes.get(0))) {
+      return ". Start its agent with " + cluster.layout().folder(nodes.get(0)).config();
+    }
+    for (String node : nodes) {
+      cluster.node(node).start();
+    }
+    for (String node : nodes) {
+      cluster.awaitReady(node);
+    }
+    return " and serving.";
+  }
+}

@@ -1,0 +1,121 @@
+package dev.cenotaph.cli.controls;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.remote.HttpApi;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "hold",
+    description = "Place, list and lift legal holds, which keep a subject from being erased.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {HoldCommands.Place.class, HoldCommands.Show.class, HoldCommands.Lift.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class HoldCommands {
+  @Command(
+      name = "place",
+      description = "Keep a subject's data. It is refused if the subject is already erased.",
+      footer =
+          "  cenotaph hold place cus-1042 --reason 'Case 27-114' --expires 2030-01-01T00:00:00Z --dir run")
+  static final class Place extends ClusterCommand {
+    private record Request(String subject, String reason, @Nullable String expiresAt) {}
+
+    @Parameters(paramLabel = "SUBJECT", description = "The subject's id.")
+    String subject;
+
+    @Option(
+        names = "--reason",
+        required = true,
+        paramLabel = "TEXT",
+        description = "Why. It is audited for good.")
+    String reason;
+
+    @Option(names = "--expires", paramLabel = "TIME", description = "RFC 3339. Default: never.")
+    @Nullable String expires;
+
+    @Override
+    protected void run() throws IOException {
+      JsonNode hold = httpApi().post("/v1/holds", new Request(subject, reason, expires));
+      print(
+          hold,
+          "Hold %s keeps %s until %s."
+              .formatted(
+                  hold.path("id").asText(),
+                  subject,
+                  hold.path("expires_at").asText("it is lifted")));
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the holds in force, newest first.",
+      footer = "  cenotaph hold list --all --dir run")
+  static final class Show extends ListCommand {
+    @Option(names = "--subject", paramLabel = "ID", description = "Only this subject's.")
+    @Nullable String subject;
+
+    @Option(names = "--all", description = "Include those that have ended.")
+    boolean all;
+
+    @Override
+    protected void run() throws IOException {
+      list(
+          "/v1/holds" + query("subject", subject, "state", all ? "all" : null),
+          Long.MAX_VALUE,
+          "id",
+          "subject",
+          "state",
+          "placed_by",
+          "expires_at",
+          "reason");
+    }
+  }
+
+  @Command(
+      name = "lift",
+      description = "End a hold. If it is the subject's last, a waiting erasure starts at once.",
+      footer = "  cenotaph hold lift 3 --dir run")
+  static final class Lift extends ClusterCommand {
+    @Parameters(paramLabel = "ID", description = "The hold's id.")
+    long id;
+
+    @Option(
+        names = {"-y", "--yes"},
+        description = "Do not ask.")
+    boolean yes;
+
+    @Override
+    protected void run() throws IOException {
+      HttpApi api = httpApi();
+      JsonNode hold = api.get("/v1/holds/" + id);
+      String subject = hold.path("subject").asText();
+      if (!yes) {
+        boolean waits =
+            !api.get("/v1/erasures" + ListCommand.query("state", "held", "subject", subject))
+                .path("items")
+                .isEmpty();
+        confirm(
+            "Lift the hold on %s (%s)?%s"
+                .formatted(
+                    subject,
+                    hold.path("reason").asText(),
+                    waits
+                        ? " A request is waiting: with no other hold, it is erased at once."
+                        : ""));
+      }
+      hold = api.post("/v1/holds/" + id + "/lift", Map.of());
+      String started =
+          hold.hasNonNull("started_erasure_id")
+              ? " Erasure " + hold.path("started_erasure_id").asText() + " has started."
+              : "";
+      print(
+          hold,
+          "Hold %d on %s is %s.%s".formatted(id, subject, hold.path("state").asText(), started));
+    }
+  }
+}

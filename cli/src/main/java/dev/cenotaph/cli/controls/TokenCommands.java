@@ -1,0 +1,89 @@
+package dev.cenotaph.cli.controls;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.remote.HttpApi;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Create, list and revoke tokens. Commands use CENOTAPH_TOKEN, if it is set.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      TokenCommands.Create.class,
+      TokenCommands.Show.class,
+      TokenCommands.Revoke.class
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class TokenCommands {
+  @Command(
+      name = "create",
+      description = "Print a new token. Only its hash is kept, so it cannot be shown again.",
+      footer = {
+        "  cenotaph token create dpo --role operator --dir run",
+        "  cenotaph token create billing --role writer --stores ledger,invoices --dir run"
+      })
+  static final class Create extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "What the audit log calls its holder.")
+    String name;
+
+    @Option(
+        names = "--role",
+        required = true,
+        paramLabel = "ROLE",
+        description = "operator, auditor or writer.")
+    String role;
+
+    @Option(
+        names = "--stores",
+        split = ",",
+        paramLabel = "STORE",
+        description = "Limit a writer to these.")
+    List<String> stores = new ArrayList<>();
+
+    @Override
+    protected void run() throws IOException {
+      checkArgument(
+          role.matches("operator|auditor|writer"), "--role is operator, auditor or writer");
+      JsonNode token =
+          httpApi().post("/v1/tokens", Map.of("name", name, "role", role, "stores", stores));
+      print(token, token.path("token").asText());
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the tokens, revoked ones included.",
+      footer = "  cenotaph token list --dir run")
+  static final class Show extends ListCommand {
+    @Override
+    protected void run() throws IOException {
+      list("/v1/tokens", Long.MAX_VALUE, "name", "role", "stores", "created_by", "revoked_at");
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "End a token on every node, for good. The last operator's cannot be revoked.",
+      footer = "  cenotaph token revoke billing --dir run")
+  static final class Revoke extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "The token's name.")
+    String name;
+
+    @Override
+    protected void run() throws IOException {
+      JsonNode token = httpApi().post("/v1/tokens/" + HttpApi.encode(name) + "/revoke", Map.of());
+      String advice =
+          name.equals("operator") ? " From now on, set CENOTAPH_TOKEN to another operator's." : "";
+      print(token, "The token " + name + " is revoked." + advice);
+    }
+  }
+}
