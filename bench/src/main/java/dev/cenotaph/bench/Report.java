@@ -39,19 +39,12 @@ final class Report {
   Report addWrites(Run run) {
     Meters meters = run.meters;
     Latencies all = new Latencies();
-    Map<String, Double> byStore = new LinkedHashMap<>();
-    for (int store : run.stores.all().toArray()) {
-      all.addAll(meters.writesByStore.get(store));
-      Double p99 = meters.writesByStore.get(store).percentileMs(99);
-      if (p99 != null) {
-        byStore.put(run.stores.name(store), p99);
-      }
-    }
+    meters.writesByStore.forEach(all::addAll);
     put("writes_per_s", Math.round(meters.acknowledged.sum() / run.workload.durationS()));
     put("write_p50_ms", all.percentileMs(50));
     put("write_p99_ms", all.percentileMs(99));
     put("write_p999_ms", all.percentileMs(99.9));
-    put("write_p99_ms_by_store", byStore);
+    put("write_p99_ms_by_store", p99ByStore(run, meters.writesByStore));
     put("send_delay_p99_ms", meters.sendDelay.percentileMs(99));
     put("write_retries", meters.retries.sum());
     put("read_p99_ms", meters.reads.percentileMs(99));
@@ -80,6 +73,13 @@ final class Report {
             .toList());
   }
 
+  /** A probe that gets no answer breaks no promise, so the report says how many got one. */
+  void addProbes(Run run) {
+    put("confirm_p99_ms_by_store", p99ByStore(run, run.meters.confirmsByStore));
+    put("exports_answered", run.meters.exportsAnswered.sum());
+    put("partials_seen", run.meters.partialsSeen.sum());
+  }
+
   void addRecoveries(List<Recovery> recoveries) {
     put("recovery_s", recoveries.stream().map(r -> time(r.tookUs(), S)).toList());
     put(
@@ -98,6 +98,17 @@ final class Report {
     put("events_checked", findings.events());
     put("violations", findings.counts());
     return this;
+  }
+
+  private static Map<String, Double> p99ByStore(Run run, List<Latencies> latencies) {
+    Map<String, Double> byStore = new LinkedHashMap<>();
+    for (int store : run.stores.all().toArray()) {
+      Double p99 = latencies.get(store).percentileMs(99);
+      if (p99 != null) {
+        byStore.put(run.stores.name(store), p99);
+      }
+    }
+    return byStore;
   }
 
   private static long sinceDue(Run run, Erasure erasure, long timeUs) {

@@ -169,6 +169,7 @@ final class Session {
     progress.phase("verifying certificates and the audit export");
     new Proofs(run, operator, progress::say)
         .collect(erasures.all(), audit.clientEvents() + audit.replayEvents());
+    report.addProbes(run);
     report.put("jobs_done", run.meters.jobsDone.sum());
     report.put("jobs_left", scan.jobs());
     report.put("refused_writes", run.meters.refused.sum());

@@ -56,6 +56,7 @@ public final class Checker {
       new ErasureRules(setting, timeline).check(ofSubject);
       new RefusalRules(setting, timeline).check(ofSubject);
       new ProofRules(setting, timeline).check(ofSubject);
+      new ReadRules(setting, timeline).check(ofSubject);
       new RowRules(setting, timeline).check(ofSubject);
     }
     setting.findings().checked(events.size());

@@ -5,6 +5,7 @@ import static dev.cenotaph.bench.history.Event.NEVER;
 import dev.cenotaph.bench.check.Timeline.Tombstone;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Complete;
+import dev.cenotaph.bench.history.Event.Confirmed;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
 import dev.cenotaph.bench.history.Event.Intents;
@@ -15,6 +16,7 @@ import dev.cenotaph.bench.history.Event.Standing;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What must hold for one subject once an erasure is acknowledged, and once it is complete. */
 record ErasureRules(Setting setting, Timeline timeline) {
@@ -44,7 +46,10 @@ record ErasureRules(Setting setting, Timeline timeline) {
           setting.report(Violation.ERASURE_DUPLICATED, AUTHORITY, erase);
         }
       } else if (event instanceof Complete complete) {
-        checkOutages(complete);
+        downThroughout(complete.subject(), complete.generation(), complete.seenUs())
+            .forEach(node -> setting.report(Violation.COMPLETE_WHILE_STORE_DOWN, node, complete));
+      } else if (event instanceof Confirmed confirmed) {
+        checkConfirmed(confirmed);
       } else if (event instanceof Count count) {
         checkCount(count, events);
       } else if (event instanceof Standing standing) {
@@ -54,18 +59,30 @@ record ErasureRules(Setting setting, Timeline timeline) {
     checkIntents(events);
   }
 
-  private void checkOutages(Complete complete) {
-    long sentUs = timeline.at(complete.generation()).sentUs;
-    for (Outage outage : setting.outages()) {
-      if (outage.fromUs() < sentUs && complete.seenUs() < outage.toUs()) {
-        int node = setting.stores().nodeNumber(outage.node());
-        int store = setting.stores().storeOf(node);
-        String subject = setting.names().subject(complete.subject());
-        if (store >= 0 && setting.stores().owner(store, subject) == node) {
-          setting.report(Violation.COMPLETE_WHILE_STORE_DOWN, outage.node(), complete);
-        }
-      }
-    }
+  private void checkConfirmed(Confirmed confirmed) {
+    downThroughout(confirmed.subject(), confirmed.generation(), confirmed.seenUs())
+        .filter(node -> storeOf(node) == confirmed.store())
+        .forEach(node -> setting.report(Violation.PENDING_STORE_NOT_NAMED, node, confirmed));
+  }
+
+  /** The subject's owners that cannot have heard of this tombstone by the given time. */
+  private Stream<String> downThroughout(int subject, long generation, long untilUs) {
+    long sentUs = timeline.at(generation).sentUs;
+    return setting.outages().stream()
+        .filter(outage -> outage.fromUs() < sentUs && untilUs < outage.toUs())
+        .map(Outage::node)
+        .filter(node -> owns(node, subject));
+  }
+
+  private boolean owns(String node, int subject) {
+    int store = storeOf(node);
+    return store >= 0
+        && setting.stores().owner(store, setting.names().subject(subject))
+            == setting.stores().nodeNumber(node);
+  }
+
+  private int storeOf(String node) {
+    return setting.stores().storeOf(setting.stores().nodeNumber(node));
   }
 
   private void checkStanding(Standing standing) {
@@ -80,14 +97,26 @@ record ErasureRules(Setting setting, Timeline timeline) {
 
   /** A count has no generations, so it is held to the number of newer rows that can exist. */
   private void checkCount(Count count, List<Event> events) {
-    long erasedThrough = timeline.completeThrough(count.sentUs());
-    if (count.rows() == 0 || erasedThrough == 0) {
+    long erasedThrough = count.rows() == 0 ? 0 : confirmedThrough(count, events);
+    if (erasedThrough == 0) {
       return;
     }
     long newer = events.stream().filter(event -> explainsRow(event, count, erasedThrough)).count();
     if (count.rows() > newer) {
       setting.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count);
     }
+  }
+
+  private long confirmedThrough(Count count, List<Event> events) {
+    long generation = timeline.completeThrough(count.sentUs());
+    for (Event event : events) {
+      if (event instanceof Confirmed confirmed
+          && confirmed.store() == count.store()
+          && confirmed.seenUs() < count.sentUs()) {
+        generation = Math.max(generation, confirmed.generation());
+      }
+    }
+    return generation;
   }
 
   private boolean explainsRow(Event event, Count count, long erasedThrough) {

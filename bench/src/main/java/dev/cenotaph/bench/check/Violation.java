@@ -12,7 +12,9 @@ public enum Violation {
   ERASURE_DUPLICATED,
   /** An erasure was complete although a node that must confirm it had been down since before it. */
   COMPLETE_WHILE_STORE_DOWN,
-  /** A raw count found erased rows after the erasure was complete. */
+  /** A partial erasure did not name a store whose node had been down since before it. */
+  PENDING_STORE_NOT_NAMED,
+  /** A raw count found erased rows after the erasure was complete, or that store had confirmed. */
   ROWS_AFTER_COMPLETE,
   /** A patrol or recheck found rows of a confirmed erasure. The bench plants none. */
   ERASURE_LAPSED,
@@ -30,6 +32,8 @@ public enum Violation {
   AUDIT_EXPORT_BROKEN,
   /** A live subject's acknowledged write is gone, or an older value is back in its place. */
   ACKNOWLEDGED_WRITE_LOST,
+  /** A primary's read lacked a live row whose write it had acknowledged. */
+  STALE_READ,
   /** A row that no write accounts for: changed, doubled or made up. */
   ROW_CHANGED,
   /** A row comes from a write that was refused or turned away. */

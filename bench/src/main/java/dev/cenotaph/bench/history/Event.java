@@ -62,6 +62,9 @@ public sealed interface Event {
   /** The first sight of an erasure as complete. */
   record Complete(int subject, long generation, long seenUs) implements Event {}
 
+  /** A look at a partial erasure did not name this store as pending. */
+  record Confirmed(int subject, int store, long generation, long seenUs) implements Event {}
+
   /** How many records of intent the audit log has for the subject at the end. */
   record Intents(int subject, long count) implements Event {}
 
@@ -93,6 +96,9 @@ public sealed interface Event {
   /** Rows were handed out, the oldest of this generation. */
   record Served(int subject, int store, Via via, long generation, long sentUs, long doneUs)
       implements Event {}
+
+  /** A read said that these were all of the subject's rows. */
+  record Listed(int subject, int store, int rows, long sentUs, long doneUs) implements Event {}
 
   /** A worker finished with a job, and let it be acknowledged. */
   record JobDone(int subject, int store, long generation, long key, int digest) implements Event {}

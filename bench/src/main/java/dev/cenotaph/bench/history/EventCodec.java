@@ -5,11 +5,13 @@ import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.bench.history.Event.Audited;
 import dev.cenotaph.bench.history.Event.Certified;
 import dev.cenotaph.bench.history.Event.Complete;
+import dev.cenotaph.bench.history.Event.Confirmed;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
 import dev.cenotaph.bench.history.Event.ErasedBefore;
 import dev.cenotaph.bench.history.Event.Intents;
 import dev.cenotaph.bench.history.Event.JobDone;
+import dev.cenotaph.bench.history.Event.Listed;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
@@ -59,6 +61,10 @@ final class EventCodec {
       put(out, 'B', e.subject());
     } else if (event instanceof Complete e) {
       put(out, 'C', e.subject(), e.generation(), e.seenUs());
+    } else if (event instanceof Confirmed e) {
+      put(out, 'K', e.subject(), e.store(), e.generation(), e.seenUs());
+    } else if (event instanceof Listed e) {
+      put(out, 'L', e.subject(), e.store(), e.rows(), e.sentUs(), e.doneUs());
     } else if (event instanceof Certified e) {
       put(out, 'P', e.subject(), e.valid() ? 1 : 0, e.generation(), e.erasureId());
       put(out, e.storesConfirmed(), e.refusedWrites());
@@ -105,6 +111,9 @@ final class EventCodec {
           new Erase(subject, in.readInt64(), in.readInt64(), in.readInt64(), in.readInt64());
       case 'B' -> new ErasedBefore(subject);
       case 'C' -> new Complete(subject, in.readInt64(), in.readInt64());
+      case 'K' -> new Confirmed(subject, in.readInt32(), in.readInt64(), in.readInt64());
+      case 'L' ->
+          new Listed(subject, in.readInt32(), in.readInt32(), in.readInt64(), in.readInt64());
       case 'P' ->
           new Certified(
               subject,

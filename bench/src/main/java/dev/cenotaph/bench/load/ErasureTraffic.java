@@ -18,6 +18,7 @@ public final class ErasureTraffic {
   private static final int TOMBSTONE = 2;
   private static final int SUBJECTS_PER_REQUEST = 1000;
   private static final int READ_BACK_PER_REQUEST = 2;
+  private static final long LOOK_AFTER_US = 300_000;
   private static final int SUBJECTS_COUNTED_AT_ONCE = 8;
 
   private final Run run;
@@ -168,8 +169,20 @@ public final class ErasureTraffic {
         authority.awaitComplete(id).thenRun(() -> complete(erasure));
         if (i < READ_BACK_PER_REQUEST) {
           probes.readEverywhere(erasure.target.subject());
+          run.tasks.after(LOOK_AFTER_US, () -> lookIfPartial(erasure, id));
         }
       }
+    }
+  }
+
+  /** No answer breaks no promise. */
+  private void lookIfPartial(Erasure erasure, long id) {
+    if (erasure.completeUs == NEVER && !stopped) {
+      run.tasks.watch(
+          authority
+              .erasure(id)
+              .thenCompose(seen -> probes.countWhereConfirmed(erasure.target.subject(), seen))
+              .exceptionally(unanswered -> null));
     }
   }
 

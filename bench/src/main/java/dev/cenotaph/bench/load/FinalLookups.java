@@ -5,6 +5,7 @@ import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,14 @@ public record FinalLookups(Run run, Clients clients, Probes probes, Operator ope
   private void record(int subject, int store, Erasure erasure) {
     StoreProgress progress =
         erasure.getStoresOrDefault(run.stores.name(store), StoreProgress.getDefaultInstance());
+    long requestedAtMs = erasure.getRequestedAtMs();
+    if (progress.getVerifiedAtMs() != 0
+        && run.clock.us(Instant.ofEpochMilli(requestedAtMs + 1)) >= run.clock.atUs(0)) {
+      run.meters
+          .confirmsByStore
+          .get(store)
+          .add((progress.getVerifiedAtMs() - requestedAtMs) * 1000);
+    }
     run.history.add(
         new Event.Standing(
             subject,

@@ -8,12 +8,15 @@ import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Via;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /** The requests that look for a subject's rows. Each puts what it finds in the history. */
 public final class Probes {
@@ -38,11 +41,17 @@ public final class Probes {
     return client
         .list(run.names.subject(subject), "", PAGE_ROWS)
         .thenAccept(
-            page ->
-                page.getRowsList().stream()
-                    .mapToLong(Row::getGeneration)
-                    .min()
-                    .ifPresent(oldest -> served(subject, store, Via.READ, oldest, sentUs)));
+            page -> {
+              page.getRowsList().stream()
+                  .mapToLong(Row::getGeneration)
+                  .min()
+                  .ifPresent(oldest -> served(subject, store, Via.READ, oldest, sentUs));
+              if (page.getNext().isEmpty()) {
+                run.history.add(
+                    new Event.Listed(
+                        subject, store, page.getRowsCount(), sentUs, run.clock.nowUs()));
+              }
+            });
   }
 
   public CompletableFuture<Void> read(int store, int subject) {
@@ -75,12 +84,34 @@ public final class Probes {
     return everywhere(subject, store -> count(store, subject, false));
   }
 
+  /** Counts the subject's rows in each store that its erasure does not name as pending. */
+  CompletableFuture<Void> countWhereConfirmed(int subject, Erasure erasure) {
+    long seenUs = run.clock.nowUs();
+    Set<Integer> confirmed =
+        run.stores
+            .all()
+            .filter(store -> !erasure.getPendingStoresList().contains(run.stores.name(store)))
+            .boxed()
+            .collect(Collectors.toSet());
+    confirmed.forEach(
+        store ->
+            run.history.add(new Event.Confirmed(subject, store, erasure.getGeneration(), seenUs)));
+    run.meters.partialsSeen.add(erasure.getPendingStoresCount() > 0 ? 1 : 0);
+    return everywhere(
+        subject,
+        store ->
+            confirmed.contains(store)
+                ? count(store, subject, false)
+                : CompletableFuture.completedFuture(null));
+  }
+
   /** Rows that came before an export broke off were served all the same. */
   private void export(int subject) throws IOException {
     long sentUs = run.clock.nowUs();
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     try {
       operator.export(run.names.subject(subject), lines);
+      run.meters.exportsAnswered.increment();
     } finally {
       try (MappingIterator<JsonNode> rows = EXPORTED_ROWS.readValues(lines.toByteArray())) {
         while (rows.hasNextValue()) {

@@ -11,6 +11,10 @@ import java.util.stream.Stream;
 public final class Meters {
   public final LongAdder acknowledged = new LongAdder();
   public final List<Latencies> writesByStore;
+
+  /** From an erasure's request until each store confirmed it, by the authority's clock. */
+  public final List<Latencies> confirmsByStore;
+
   public final Latencies reads = new Latencies();
   public final LongAdder readFailures = new LongAdder();
   public final Latencies replicaLag = new Latencies();
@@ -29,6 +33,8 @@ public final class Meters {
   public final LongAdder retries = new LongAdder();
   public final LongAdder refused = new LongAdder();
   public final LongAdder auditPending = new LongAdder();
+  public final LongAdder exportsAnswered = new LongAdder();
+  public final LongAdder partialsSeen = new LongAdder();
 
   /** The writes to some nodes that were due from one time until the window is closed. */
   public static final class Window {
@@ -53,5 +59,6 @@ public final class Meters {
 
   public Meters(int stores) {
     writesByStore = Stream.generate(Latencies::new).limit(stores).toList();
+    confirmsByStore = Stream.generate(Latencies::new).limit(stores).toList();
   }
 }

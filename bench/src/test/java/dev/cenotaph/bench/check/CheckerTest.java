@@ -14,11 +14,13 @@ import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Audited;
 import dev.cenotaph.bench.history.Event.Certified;
 import dev.cenotaph.bench.history.Event.Complete;
+import dev.cenotaph.bench.history.Event.Confirmed;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
 import dev.cenotaph.bench.history.Event.ErasedBefore;
 import dev.cenotaph.bench.history.Event.Intents;
 import dev.cenotaph.bench.history.Event.JobDone;
+import dev.cenotaph.bench.history.Event.Listed;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
@@ -123,6 +125,32 @@ class CheckerTest {
         INTENT,
         COMPLETE,
         new Count(ANN, LOG_REPLICA, 1, 301, 310, false));
+  }
+
+  @Test
+  void aPartialErasureNamesEachStoreThatIsDownOrHasRows() throws IOException {
+    Confirmed confirmed = new Confirmed(ANN, SEARCH, 2, 300);
+    passes(ERASE, INTENT, confirmed, new Count(ANN, SEARCH, 1, 299, 310, false));
+    passes(ERASE, INTENT, confirmed, new Count(ANN, LOG, 1, 301, 310, false));
+    Count late = new Count(ANN, SEARCH, 1, 301, 310, false);
+    breaks(Violation.ROWS_AFTER_COMPLETE, ERASE, INTENT, confirmed, late);
+    outages.add(new Outage("warehouse-0", 50, 400));
+    outages.add(new Outage("search-0", 150, 400));
+    passes(ERASE, INTENT, confirmed);
+    outages.add(new Outage("search-0", 50, 400));
+    breaks(Violation.PENDING_STORE_NOT_NAMED, ERASE, INTENT, confirmed);
+  }
+
+  @Test
+  void aPrimaryReadsBackWhatItHasAcknowledged() throws IOException {
+    Write write = write(SEARCH, 1, 10, ACCEPTED);
+    Write again = new Write(ANN, SEARCH, 1, 2, 1, 15, 18, ACCEPTED);
+    passes(write, again, row(SEARCH, write), new Listed(ANN, SEARCH, 1, 21, 30));
+    passes(write, row(SEARCH, write), new Listed(ANN, SEARCH, 0, 19, 30));
+    breaks(Violation.STALE_READ, write, row(SEARCH, write), new Listed(ANN, SEARCH, 0, 21, 30));
+    passes(ERASE, INTENT, write, new Listed(ANN, SEARCH, 0, 21, 100));
+    breaks(Violation.STALE_READ, ERASE, INTENT, write, new Listed(ANN, SEARCH, 0, 21, 99));
+    passes(ERASE, INTENT, write(LOG, 1, 10, ACCEPTED), new Listed(ANN, LOG_REPLICA, 0, 21, 99));
   }
 
   @Test
