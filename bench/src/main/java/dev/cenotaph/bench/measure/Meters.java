@@ -12,7 +12,7 @@ public final class Meters {
   public final LongAdder acknowledged = new LongAdder();
   public final List<Latencies> writesByStore;
 
-  /** From an erasure's request until each store confirmed it, by the authority's clock. */
+  /** From an erasure's request until each store confirmed it, by the nodes' clocks. */
   public final List<Latencies> confirmsByStore;
 
   public final Latencies reads = new Latencies();
