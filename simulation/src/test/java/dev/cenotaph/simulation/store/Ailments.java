@@ -16,6 +16,9 @@ public final class Ailments {
   /** Half of all commits and counts fail. */
   public boolean flaky;
 
+  /** The next scan fails, so the patrol waits some seconds. */
+  boolean nextScanFails;
+
   public void cure() {
     sweepFails.clear();
     sweeperLies = false;

@@ -18,12 +18,14 @@ final class SimCustody implements RowScan, Purger {
   private final World world;
   private final SimEngine engine;
   private final StoreDisks disks;
+  private final StoreHost host;
   private boolean scanned;
 
-  SimCustody(World world, SimEngine engine, StoreDisks disks) {
+  SimCustody(World world, SimEngine engine, StoreHost host) {
     this.world = world;
     this.engine = engine;
-    this.disks = disks;
+    this.host = host;
+    disks = host.disks();
   }
 
   Custody custody() {
@@ -33,6 +35,10 @@ final class SimCustody implements RowScan, Purger {
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
     engine.failIfFlaky();
+    if (!scanned && host.ailments().nextScanFails) {
+      host.ailments().nextScanFails = false;
+      throw new IOException("Input/output error");
+    }
     if (!scanned && !cursor.isEmpty()) {
       world.count("state: patrol resumes after a restart");
     }
@@ -64,6 +70,12 @@ final class SimCustody implements RowScan, Purger {
   @Override
   public long remove(List<Row> rows) throws IOException {
     engine.failIfFlaky();
+    if (world.chance(0.15)) {
+      // With the patrol held up, a node that verified too early would stay wrong for seconds.
+      world.note("fault: store node crashes during a lapse", host);
+      host.ailments().nextScanFails = true;
+      world.after(world.between(0.01, 2), () -> host.crash(world.between(5, 300)));
+    }
     return rows.stream()
         .filter(
             row ->

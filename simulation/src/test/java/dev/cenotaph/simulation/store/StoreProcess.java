@@ -118,7 +118,7 @@ public final class StoreProcess implements Endpoint {
             new SimLink(world.network(), inbox, host.authorities()),
             world.random(),
             new CompositeMeterRegistry());
-    Custody custody = new SimCustody(world, engine, disks).custody();
+    Custody custody = new SimCustody(world, engine, host).custody();
     participant =
         Participant.start(
             identity, host.settings(), env, new Participant.Storage(engine, engine, custody));
