@@ -31,10 +31,17 @@ The first 1,000 seeds of the simulation passed. Two later ones did not:
 - **Seed 7005.** I had assumed that stale fences could only make the patrol miss a row. A replica that had not heard of a
   reopening blamed a row of generation 3 on the tombstone at generation 2. A suspect is now judged again after a barrier.
 
-The seeds belong to the sources of that time.
+The seeds belong to the sources of that time. One mutant, a node that forgets its lapse at a restart, survived 4,000
+seeds. With a crash aimed at the middle of a lapse, and the next scan held up, seed 237 caught it.
 
 The demo's first planted row was never found. The node had been killed, so its next start redid the journalled sweep,
 which removed the row before any scan. The row was gone, but no alarm was raised. The demo now checkpoints after planting.
 
 A node's files cannot say whether their last purge came before or after a find, since both name the same position. So an
 erasure that ever lapsed is purged again after each start, which costs one rewrite on a node with a bad history.
+
+## Under load
+
+`small.json` with its faults, a pass every second at 10% and a purge deadline of 10 s in all 14 stores, on a shared
+machine: 23 to 57 passes a store, no false find, and no violation in 334,545 events. What the default pace costs at full
+capacity has not been measured.

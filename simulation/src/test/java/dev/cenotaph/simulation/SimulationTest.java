@@ -2,9 +2,13 @@ package dev.cenotaph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.simulation.store.Row;
+import dev.cenotaph.simulation.store.StoreHost;
+import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -36,7 +40,6 @@ class SimulationTest {
                 "state: lapse found by RECHECK",
                 "state: node is QUARANTINED",
                 "state: node is SUPERSEDED",
-                "state: patrol resumes after a restart",
                 "state: refusal spooled",
                 "state: replay refuses records",
                 "state: start-up floor from a majority",
@@ -61,6 +64,26 @@ class SimulationTest {
     run.converge();
 
     assertThat(run.history().erasures()).hasSize(9000);
+  }
+
+  @Test
+  void aSlowPatrolResumesFromItsBookmarkAfterACrash() {
+    Simulation run = new Simulation(1, null);
+    run.converge();
+    World world = run.world();
+    StoreHost node = run.cluster().owners("kim").get(0);
+    node.plant(Stream.generate(() -> new Row(world.nextId(), "kim", 1)).limit(2000).toList());
+    // Each failed scan holds the patrol up for seconds, so the pass outlasts a report.
+    node.ailments().flaky = true;
+    world.pass(Duration.ofSeconds(60));
+    assertThat(world.counts().count("state: patrol resumes after a restart")).isZero();
+
+    node.crash(Duration.ofMillis(100));
+    node.ailments().cure();
+    run.converge();
+    world.pass(Duration.ofSeconds(5));
+
+    assertThat(world.counts().count("state: patrol resumes after a restart")).isOne();
   }
 
   private static List<String> trace(long seed) {
