@@ -86,7 +86,6 @@ CREATE TABLE cenotaph.backup (
   purged bytea NOT NULL
 );
 
-CREATE FUNCTION cenotaph.note_backup(id text, kept_for interval) RETURNS void
-BEGIN ATOMIC
-  INSERT INTO cenotaph.backup SELECT id, now(), now() + kept_for, progress, purged FROM cenotaph.state;
-END;
+CREATE FUNCTION cenotaph.note_backup(id text, kept_for interval) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO cenotaph.backup SELECT id, now(), now() + kept_for, progress, purged FROM cenotaph.state
+$$;

@@ -1,0 +1,121 @@
+package dev.cenotaph.postgres;
+
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.participant.contract.CustodyContract;
+import dev.cenotaph.participant.contract.CustodyFixture;
+import dev.cenotaph.participant.contract.Residue;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class PostgresContractTest extends CustodyContract {
+  @RegisterExtension static final SharedServer SHARED = new SharedServer();
+
+  @Override
+  protected CustodyFixture newStore(Path folder) throws Exception {
+    return new Fixture(SHARED.server());
+  }
+
+  private static final class Fixture implements CustodyFixture {
+    private final TestServer server;
+    private final PostgresConfig config;
+    private PostgresStore store;
+
+    Fixture(TestServer server) throws Exception {
+      this.server = server;
+      server.newDatabase();
+      server.sql(
+          """
+          CREATE TABLE t (subject text, key text, PRIMARY KEY (subject, key)) PARTITION BY HASH (key);
+          CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+          CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)""");
+      List<PostgresConfig.Listed> tables =
+          List.of(new PostgresConfig.Listed("public.t", "subject"));
+      config = new PostgresConfig(server.url("postgres"), tables, null, true);
+      new Attachment(config).attach();
+      store = PostgresStore.open(config, "test");
+    }
+
+    @Override
+    public Engine engine() {
+      return store.engine();
+    }
+
+    @Override
+    public Verifier verifier() {
+      return store.verifier();
+    }
+
+    @Override
+    public Custody custody() {
+      return store.custody();
+    }
+
+    @Override
+    public void write(List<Row> rows) throws Exception {
+      try (Connection connection = server.connect("postgres");
+          PreparedStatement insert =
+              connection.prepareStatement("INSERT INTO t VALUES (?, ?, ?)")) {
+        connection.setAutoCommit(false);
+        TestServer.sql(connection, "ALTER TABLE t DISABLE TRIGGER zzz_cenotaph");
+        for (Row row : rows) {
+          insert.setString(1, row.subject());
+          insert.setString(2, row.key());
+          insert.setLong(3, row.generation());
+          insert.addBatch();
+        }
+        insert.executeBatch();
+        // The planner's samples are one more place where a row's bytes can stay.
+        TestServer.sql(connection, "ALTER TABLE t ENABLE ALWAYS TRIGGER zzz_cenotaph; ANALYZE t");
+        connection.commit();
+      }
+    }
+
+    /** An index that is not ready gets no new entries, but is still used for look-ups. */
+    @Override
+    public void plantUnindexed(Row row) throws Exception {
+      String ready = "UPDATE pg_index SET indisready = %s WHERE indrelid::regclass IN ('t0', 't1')";
+      server.sql(ready.formatted(false));
+      write(List.of(row));
+      server.sql(ready.formatted(true));
+    }
+
+    @Override
+    public List<String> filesHolding(String marker) throws Exception {
+      return Residue.find(server.data(), marker, Residue.Decoder.NONE);
+    }
+
+    @Override
+    public void crash() throws Exception {
+      server.kill();
+      server.boot();
+      reopen();
+    }
+
+    @Override
+    public void backUp() throws Exception {
+      server.sql("SELECT cenotaph.note_backup('nightly', '7 days')");
+      server.dump();
+    }
+
+    @Override
+    public void restore() throws Exception {
+      server.restoreDump();
+      reopen();
+    }
+
+    private void reopen() throws Exception {
+      store.close();
+      store = PostgresStore.open(config, "test");
+    }
+
+    @Override
+    public void close() throws Exception {
+      store.close();
+    }
+  }
+}

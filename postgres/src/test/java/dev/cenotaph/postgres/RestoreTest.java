@@ -1,0 +1,94 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.cenotaph.core.Positions;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+
+/** Each of these happens well within the lease of one minute, and nobody is told. */
+class RestoreTest extends AttachedBank {
+  @Test
+  void aLeaseDoesNotOutliveACleanRestart() throws Exception {
+    server.stop();
+    server.boot();
+
+    assertClosedUntilOpened();
+  }
+
+  @Test
+  void aLeaseDoesNotSurviveADump() throws Exception {
+    server.dump();
+    server.restoreDump();
+
+    assertClosedUntilOpened();
+  }
+
+  @Test
+  void aLeaseDoesNotSurviveABaseBackup() throws Exception {
+    server.baseBackup();
+    server.restoreBaseBackup(false);
+
+    assertClosedUntilOpened();
+  }
+
+  @Test
+  void aStandbyIsClosedBeforeAndAfterItsPromotion() throws Exception {
+    server.baseBackup();
+    server.restoreBaseBackup(true);
+    assertFails("CE002", connect("app"), "SELECT * FROM accounts");
+    assertThatIOException().isThrownBy(this::open).withMessageContaining("standby");
+
+    server.promote();
+
+    assertClosedUntilOpened();
+  }
+
+  @Test
+  void aRestoreBeneathOpenConnectionsClosesTheDatabaseAndStopsTheAgent() throws Exception {
+    // pg_restore cannot drop a partition's share of a primary key.
+    server.sql("DROP TABLE payments; CREATE TABLE payments (customer text)");
+    new Attachment(config).attach();
+    server.dump();
+    server.restoreDumpInPlace();
+
+    assertThatIOException().isThrownBy(store::check).withMessageContaining("rolled back");
+    assertClosedUntilOpened();
+  }
+
+  @Test
+  void progressThatGoesBackwardsFailsEveryTransaction() throws Exception {
+    server.sql("CREATE TABLE earlier AS TABLE cenotaph.state");
+    fence("ann", 2);
+    sweep("ann", 100);
+    store.engine().commit(Positions.of(1));
+
+    server.sql("DELETE FROM cenotaph.state; INSERT INTO cenotaph.state TABLE earlier");
+
+    assertThatIOException().isThrownBy(() -> store.engine().commit(Positions.of(1, 2)));
+    assertThatIOException().isThrownBy(() -> count("ann"));
+    assertThatIOException().isThrownBy(store::check).withMessageContaining("rolled back");
+    assertClosedUntilOpened();
+    assertThat(store.engine().progress()).isEqualTo(Positions.NONE);
+  }
+
+  @Test
+  void aDatabaseServesOneNode() {
+    assertThatIOException()
+        .isThrownBy(() -> PostgresStore.open(config, "another"))
+        .withMessageContaining("belongs to test");
+  }
+
+  private void assertClosedUntilOpened() throws Exception {
+    Connection client = connect("app");
+    assertFails("CE002", client, "SELECT * FROM accounts");
+    assertFails("CE002", client, "INSERT INTO notes VALUES ('bo', 'x')");
+
+    open();
+
+    assertThat(sql(client, "SELECT name FROM accounts WHERE customer = 'bo'")).hasSize(1);
+    assertThat(refusals()).containsExactly("bo UNVERIFIED 1 1");
+  }
+}

@@ -1,0 +1,174 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Attaching, the doctor, sweeps and exports, over the schemas that teams have. */
+class SchemaTest extends AttachedBank {
+  @Test
+  void planChangesNothingAndAttachRewritesNothing() throws Exception {
+    new Attachment(config).detach();
+    String files = "SELECT relfilenode FROM pg_class WHERE relnamespace = 2200 ORDER BY oid";
+    List<String> before = server.sql(files);
+
+    String plan = new Attachment(config).plan();
+    assertThat(server.sql("SELECT nspname FROM pg_namespace")).doesNotContain("cenotaph");
+    server.sql(plan);
+
+    assertThat(server.sql(files)).isEqualTo(before);
+    assertThat(server.sql("SELECT DISTINCT cenotaph_generation FROM payments")).containsOnly("1");
+    assertThat(new Doctor(config).examine()).isEmpty();
+  }
+
+  @Test
+  void theTeamsOwnPoliciesHoldWhileAttachedAndAfterDetaching() throws Exception {
+    new Attachment(config).detach();
+    server.sql("ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
+    server.sql("CREATE POLICY only_bo ON notes USING (customer = 'bo')");
+    String shape =
+        """
+        SELECT concat_ws(' ', relname, relrowsecurity, relforcerowsecurity) FROM pg_class
+        UNION ALL SELECT polname FROM pg_policy UNION ALL SELECT tgname FROM pg_trigger
+        UNION ALL SELECT attname FROM pg_attribute WHERE NOT attisdropped AND attnum > 0
+        UNION ALL SELECT rolname FROM pg_roles UNION ALL SELECT extname FROM pg_extension
+        UNION ALL SELECT evtname FROM pg_event_trigger ORDER BY 1""";
+    List<String> before = server.sql(shape);
+
+    new Attachment(config).attach();
+    new Attachment(config).attach();
+    open();
+    assertThat(sql(app, "SELECT customer FROM notes")).containsExactly("bo");
+    assertThat(new Attachment(config).objectionsToDetaching()).hasSize(1);
+    new Attachment(config).detach();
+
+    assertThat(server.sql(shape)).isEqualTo(before);
+  }
+
+  @Test
+  void aBadListIsNamedAndChangesNothing() throws Exception {
+    server.sql("CREATE TABLE odd (customer numeric)");
+    Map.of(
+            "public.nothing", "no table",
+            "public.odd", "must be text",
+            "public.payments_old", "partition",
+            "public.notes", "twice")
+        .forEach(
+            (table, cause) ->
+                assertThatIllegalArgumentException()
+                    .isThrownBy(() -> new Attachment(with(table, "customer")).attach())
+                    .withMessageContaining(cause));
+  }
+
+  @Test
+  void nothingIsConfirmedUntilABrokenFenceIsRepaired() throws Exception {
+    for (String damage :
+        List.of(
+            "ALTER TABLE payments_old DISABLE TRIGGER zzz_cenotaph",
+            "ALTER TABLE notes ENABLE TRIGGER zzz_cenotaph",
+            "ALTER TABLE notes NO FORCE ROW LEVEL SECURITY",
+            "DROP POLICY cenotaph_fence ON accounts",
+            "ALTER POLICY cenotaph_fence ON notes WITH CHECK (true)",
+            "ALTER EVENT TRIGGER cenotaph DISABLE",
+            "DROP TABLE notes; CREATE TABLE notes (customer text PRIMARY KEY)")) {
+      server.sql(damage);
+      assertThat(new Doctor(config).examine()).as(damage).anyMatch(Doctor.Finding::broken);
+      assertThatIOException().isThrownBy(() -> count("cy")).withMessageContaining("broken");
+
+      new Attachment(config).attach();
+
+      assertThat(new Doctor(config).examine()).as(damage).isEmpty();
+      assertThat(count("cy")).isZero();
+    }
+  }
+
+  @Test
+  void aViewThatWritesAsASuperuserBreaksTheFence() throws Exception {
+    fence("ann", 2);
+    server.sql("CREATE VIEW jotter AS TABLE notes; GRANT ALL ON jotter TO app");
+    assertThatIOException().isThrownBy(() -> count("ann")).withMessageContaining("jotter");
+
+    server.sql("ALTER VIEW jotter SET (security_invoker)");
+
+    assertFails("CE001", app, "INSERT INTO jotter VALUES ('ann', 'x')");
+    assertThat(new Doctor(config).examine()).isEmpty();
+  }
+
+  @Test
+  void doctorWarnsOfWhatWeakensThePromise() throws Exception {
+    server.sql(
+        """
+        GRANT SELECT ON notes TO loader; DROP INDEX notes_customer_idx;
+        CREATE TABLE cards (customer text); CREATE TABLE rates (currency text);
+        CREATE MATERIALIZED VIEW totals AS SELECT customer, count(*) FROM payments GROUP BY 1""");
+
+    assertThat(new Doctor(config).examine())
+        .noneMatch(Doctor.Finding::broken)
+        .extracting(Doctor.Finding::object)
+        .containsExactlyInAnyOrder("loader", "public.notes", "public.cards", "public.totals");
+  }
+
+  @Test
+  void sweepsGoInBatchesFromChildToParent() throws Exception {
+    fence("ann", 2);
+    List<Long> batches = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      batches.add(sweep("ann", 25));
+    }
+
+    assertThat(batches).containsExactly(25L, 25L, 12L);
+    assertThat(List.of(count("ann"), count("bo"))).containsExactly(0L, 5L);
+  }
+
+  @Test
+  void oddNamesTypesAndCyclesAreSweptExactly() throws Exception {
+    String name = "public.\"a?%s'; {\"\"b\"";
+    server.sql(
+        """
+        CREATE TABLE %1$s ("Who?%%I" integer, id integer PRIMARY KEY, reverses integer REFERENCES %1$s);
+        INSERT INTO %1$s SELECT 1, n, nullif(n - 1, 0) FROM generate_series(1, 30) n;
+        INSERT INTO %1$s VALUES (NULL, 31), (10, 32)"""
+            .formatted(name));
+    config = with(name, "Who?%I");
+    new Attachment(config).attach();
+    open();
+    fence("1", 2);
+
+    assertFails("CE001", connect("postgres"), "INSERT INTO " + name + " VALUES (1, 40)");
+    assertThat(store.list("10", "", 5).getRowsCount()).isEqualTo(1);
+    assertThat(List.of(sweep("01", 5), sweep("ann'--", 5))).containsOnly(0L);
+    assertThat(sweep("1", 5)).isEqualTo(30);
+    assertThat(server.sql("SELECT id FROM " + name)).containsOnly("31", "32");
+  }
+
+  @Test
+  void anExportPagesThroughEveryTableOnce() throws Exception {
+    List<Row> rows = new ArrayList<>();
+    String cursor = "";
+    do {
+      RowPage page = store.list("ann", cursor, 7);
+      rows.addAll(page.getRowsList());
+      cursor = page.getNext();
+    } while (!cursor.isEmpty());
+
+    assertThat(rows).extracting(Row::getKey).hasSize(62).doesNotHaveDuplicates();
+    assertThat(rows.get(0).getKey()).isEqualTo("[\"public.accounts\",\"ann\"]");
+    assertThat(rows.get(0).getValue().toStringUtf8()).contains("\"name\": \"name of ann\"");
+    assertThat(store.get("ann", rows.get(61).getKey())).contains(rows.get(61));
+    assertThat(store.get("bo", rows.get(0).getKey())).isEmpty();
+  }
+
+  private PostgresConfig with(String table, String subject) {
+    List<PostgresConfig.Listed> tables = new ArrayList<>(config.tables());
+    tables.add(new PostgresConfig.Listed(table, subject));
+    return new PostgresConfig(config.url(), tables, null, false);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.cenotaph.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/** A throw-away PostgreSQL server on loopback, with the database {@code bank}. */
+public final class TestServer implements AutoCloseable {
+  static final String ABSENT = "PostgreSQL is not installed (apt-get install postgresql)";
+
+  private static final Path VERSIONS = Path.of(System.getProperty("postgres.versions", "/usr/lib/postgresql"));
+  private static final boolean ROOT = System.getProperty("user.name").equals("root");
+  private static final int FIRST_PORT = 21_700;
+  private static final int PORTS = 300;
+
+  private final Path programs;
+  private final Path folder;
+  private final int port;
+
+  private TestServer(Path programs) throws IOException {
+    this.programs = programs;
+    folder = Files.createTempDirectory("postgres");
+    port = freePort();
+    if (ROOT) {
+      Files.setOwner(
+          folder,
+          folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+    }
+  }
+
+  /** Skips the calling tests, and says why, if PostgreSQL is not installed. */
+  public static TestServer start() throws Exception {
+    Optional<Path> programs = programs();
+    if (programs.isEmpty()) {
+      return abort(ABSENT);
+    }
+    TestServer server = new TestServer(programs.get());
+    server.run(
+        "initdb",
+        "-D",
+        "data",
+        "-U",
+        "postgres",
+        "-E",
+        "UTF8",
+        "--locale=C",
+        "-N",
+        "--wal-segsize=1");
+    server.configure(
+        "listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\nshared_buffers = 32MB\n"
+            + "min_wal_size = 4MB\nmax_prepared_transactions = 2\nport = "
+            + server.port);
+    // As on a stock server, the fence's own link needs its password.
+    Files.writeString(
+        server.data().resolve("pg_hba.conf"),
+        """
+        host replication postgres 127.0.0.1/32 trust
+        host all postgres,app,loader 127.0.0.1/32 trust
+        host all all 127.0.0.1/32 scram-sha-256
+        """);
+    server.boot();
+    server.run("createuser", "app");
+    server.run("createuser", "loader");
+    server.newDatabase();
+    server.sql("ALTER ROLE loader BYPASSRLS");
+    return server;
+  }
+
+  static Optional<Path> programs() throws IOException {
+    if (!Files.isDirectory(VERSIONS)) {
+      return Optional.empty();
+    }
+    try (Stream<Path> versions = Files.list(VERSIONS)) {
+      return versions
+          .map(version -> version.resolve("bin"))
+          .filter(bin -> Files.exists(bin.resolve("initdb")))
+          .max(Comparator.naturalOrder());
+    }
+  }
+
+  private static int freePort() {
+    while (true) {
+      int port = FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS);
+      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return probe.getLocalPort();
+      } catch (IOException taken) {
+        // Another port will do.
+      }
+    }
+  }
+
+  public Path data() {
+    return folder.resolve("data");
+  }
+
+  public String url(String role) {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/bank?user=" + role;
+  }
+
+  public Connection connect(String role) throws SQLException {
+    return DriverManager.getConnection(url(role));
+  }
+
+  /** Runs statements as the superuser, and returns what {@link #sql(Connection, String)} does. */
+  public List<String> sql(String statements) throws SQLException {
+    try (Connection connection = connect("postgres")) {
+      return sql(connection, statements);
+    }
+  }
+
+  /** The first column of the first statement's result, if it has one. */
+  public static List<String> sql(Connection connection, String statements) throws SQLException {
+    List<String> column = new ArrayList<>();
+    try (Statement statement = connection.createStatement()) {
+      if (statement.execute(statements)) {
+        try (ResultSet rows = statement.getResultSet()) {
+          while (rows.next()) {
+            column.add(rows.getString(1));
+          }
+        }
+      }
+    }
+    return column;
+  }
+
+  public void newDatabase() throws IOException {
+    run("dropdb", "--force", "--if-exists", "bank");
+    run("createdb", "bank");
+  }
+
+  public void boot() throws IOException {
+    run("pg_ctl", "-D", "data", "-l", "log", "start");
+  }
+
+  /** Stops it with no checkpoint, so that it must recover as after a crash. */
+  public void kill() throws IOException {
+    run("pg_ctl", "-D", "data", "-m", "immediate", "stop");
+  }
+
+  public void stop() throws IOException {
+    run("pg_ctl", "-D", "data", "-m", "fast", "stop");
+  }
+
+  public void dump() throws IOException {
+    run("pg_dump", "-Fc", "-f", "dump", "bank");
+  }
+
+  public void restoreDump() throws IOException {
+    newDatabase();
+    run("pg_restore", "--single-transaction", "-d", "bank", "dump");
+  }
+
+  /** Leaves every connection open. */
+  public void restoreDumpInPlace() throws IOException {
+    run("pg_restore", "--single-transaction", "--clean", "--if-exists", "-d", "bank", "dump");
+  }
+
+  public void baseBackup() throws IOException {
+    run("pg_basebackup", "-D", "base", "--checkpoint=fast", "--no-sync");
+  }
+
+  /** Kills the server, and starts the base backup in its place, as a primary or as a standby. */
+  public void restoreBaseBackup(boolean asStandby) throws IOException {
+    kill();
+    MoreFiles.deleteRecursively(data(), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(folder.resolve("base"), data());
+    if (asStandby) {
+      Files.createFile(data().resolve("standby.signal"));
+    }
+    boot();
+  }
+
+  public void promote() throws IOException {
+    run("pg_ctl", "-D", "data", "promote");
+  }
+
+  private void configure(String lines) throws IOException {
+    Files.writeString(data().resolve("postgresql.conf"), lines + "\n", StandardOpenOption.APPEND);
+  }
+
+  private void run(String program, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (ROOT) {
+      command.addAll(List.of("setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"));
+    }
+    command.add(programs.resolve(program).toString());
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
+    builder.environment().keySet().retainAll(List.of("PATH"));
+    builder.environment().put("PGHOST", "127.0.0.1");
+    builder.environment().put("PGPORT", Integer.toString(port));
+    builder.environment().put("PGUSER", "postgres");
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(program + " failed: " + output);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (Files.exists(data().resolve("postmaster.pid"))) {
+      kill();
+    }
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}
