@@ -2,28 +2,29 @@ package dev.cenotaph.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
-import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
-import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.v1.EraseResult;
-import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.intake.SafeCsv;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,33 +37,32 @@ import picocli.CommandLine.Parameters;
       "It shows the rows that would go and asks first. Erasing a subject again is safe, and gives the same erasure."
     },
     footer = {
-      "  cenotaph erase cus-1042 --dir run",
-      "  cenotaph erase --file ids.txt --yes --wait --json --dir run",
+      "  cenotaph erase cus-1042 --ticket DSR-311 --due 2027-03-01 --dir run",
+      "  cenotaph erase --file requests.csv --dry-run --dir run",
+      "  cenotaph erase --file requests.csv --yes --wait --report results.csv --dir run",
       "  cenotaph erase --dir run -- -id-that-starts-with-a-hyphen"
     })
 public final class EraseCommand extends ClusterCommand {
-  private static final int PREVIEW_SUBJECTS = 50;
-  private static final int LOOK_UPS_AT_ONCE = 256;
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
-
-  private record Result(
-      String id, String subject, long generation, String state, List<String> pendingStores) {
-    static Result of(Erasure erasure) {
-      List<String> pending = erasure.getPendingStoresList();
-      return new Result(
-          Long.toString(erasure.getId()),
-          erasure.getSubject(),
-          erasure.getGeneration(),
-          pending.isEmpty() ? "complete" : "partial",
-          pending);
-    }
-  }
+  private static final int PREVIEWS_SHOWN = 50;
+  private static final int PREVIEWS_PER_CALL = 500;
 
   @Parameters(paramLabel = "SUBJECT", description = "The ids of the subjects.")
   List<String> named = new ArrayList<>();
 
-  @Option(names = "--file", paramLabel = "F", description = "A file of ids, one a line.")
+  @Option(
+      names = "--file",
+      paramLabel = "F",
+      description = "A file with one id a line, or CSV with a \"subject\" column.")
   @Nullable Path file;
+
+  @Option(names = "--ticket", paramLabel = "TEXT", description = "A reference to keep with them.")
+  String ticket = "";
+
+  @Option(
+      names = "--due",
+      paramLabel = "DATE",
+      description = "A date (its end, in UTC) or an RFC 3339 time. Default: in 30 days.")
+  @Nullable String due;
 
   @Option(
       names = {"-y", "--yes"},
@@ -78,89 +78,113 @@ public final class EraseCommand extends ClusterCommand {
   @Option(names = "--timeout-s", paramLabel = "N", description = "Wait, but for N seconds at most.")
   @Nullable Integer timeoutS;
 
+  @Option(names = "--report", paramLabel = "F", description = "Write each line's result as CSV.")
+  @Nullable Path report;
+
   @Override
   protected void run() throws IOException, InterruptedException, ExecutionException {
-    List<String> subjects = subjects();
+    checkArgument(timeoutS == null || timeoutS >= 0, "--timeout-s cannot be negative");
+    checkArgument(report == null || !dryRun, "--dry-run has no results to --report");
+    Instant dueAt = due == null ? null : dueAt(due);
+    Batch batch = batch();
     if (dryRun) {
-      preview(subjects, counts -> print(counts, counts.describe()));
+      preview(batch.subjects()).forEach(counts -> print(counts, counts.describe()));
       return;
     }
     if (!yes) {
-      ask(subjects);
+      ask(batch.subjects());
     }
-    try (CenotaphClient client = client()) {
-      List<Long> ids =
-          Lists.transform(client.authority().eraseAll(subjects).get(), EraseResult::getErasureId);
-      boolean waits = waitUntilComplete || timeoutS != null;
-      if (waits) {
-        await(client.authority(), ids);
+    // The report is opened first, so that a bad path stops the command while nothing is erased.
+    try (Writer out = report == null ? Writer.nullWriter() : Files.newBufferedWriter(report);
+        CenotaphClient client = client()) {
+      BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
+      erasure.send(ticket, dueAt);
+      if (waits()) {
+        erasure.await(timeoutS);
       }
-      int partial = report(client.authority(), ids);
-      if (waits && partial > 0) {
-        throw new Failure(
-            Failure.Kind.PARTIAL,
-            partial + " of " + ids.size() + " still partial. The cluster keeps retrying.");
-      }
+      conclude(erasure, new SafeCsv(out, Verdict.COLUMNS));
     }
   }
 
-  private List<String> subjects() throws IOException {
-    checkArgument(timeoutS == null || timeoutS >= 0, "--timeout-s cannot be negative");
-    Set<String> subjects = new LinkedHashSet<>(Lists.transform(named, Ids::subject));
+  private Batch batch() throws IOException {
+    Batch batch = new Batch(named);
     if (file != null) {
-      subjects.addAll(SubjectFile.read(file));
+      batch.add(file, progress());
+      checkArgument(
+          report == null || !Files.exists(report) || !Files.isSameFile(file, report),
+          "--report would overwrite the --file");
     }
-    checkArgument(!subjects.isEmpty(), "Name at least one subject, or a --file that holds one");
-    return List.copyOf(subjects);
+    checkArgument(
+        !batch.subjects().isEmpty(), "Name at least one subject, or a --file that holds one");
+    return batch;
+  }
+
+  private static Instant dueAt(String text) {
+    try {
+      return text.contains("T")
+          ? OffsetDateTime.parse(text).toInstant()
+          : LocalDate.parse(text).atTime(23, 59, 59).toInstant(ZoneOffset.UTC);
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "--due takes a date such as 2027-03-01, or a time such as 2027-03-01T09:00:00Z", e);
+    }
   }
 
   private void ask(List<String> subjects) throws IOException {
-    List<String> shown = subjects.subList(0, Math.min(subjects.size(), PREVIEW_SUBJECTS));
-    preview(shown, counts -> remarks().println(counts.describe()));
-    if (shown.size() < subjects.size()) {
-      remarks()
-          .println("... and " + (subjects.size() - shown.size()) + " more; --dry-run shows all.");
+    List<RowCounts> all = preview(subjects);
+    // Those with a warning go first, so that a long list cannot hide them.
+    all.stream()
+        .sorted(Comparator.comparing(counts -> counts.warnings().isEmpty()))
+        .limit(PREVIEWS_SHOWN)
+        .forEach(counts -> remarks().println(counts.describe()));
+    if (all.size() > PREVIEWS_SHOWN) {
+      remarks().printf("... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
+    }
+    if (all.size() > 1) {
+      remarks().println(RowCounts.summarise(all));
     }
     confirm(
         "Erase %s from every store? This cannot be undone."
             .formatted(subjects.size() == 1 ? subjects.get(0) : subjects.size() + " subjects"));
   }
 
-  private void preview(List<String> subjects, Consumer<RowCounts> show) throws IOException {
+  private List<RowCounts> preview(List<String> subjects) throws IOException {
     HttpApi api = httpApi();
-    for (String subject : subjects) {
-      show.accept(api.preview(subject));
+    ProgressBar bar = new ProgressBar(progress(), "counted", subjects.size());
+    List<RowCounts> counts = new ArrayList<>();
+    for (List<String> part : Lists.partition(subjects, PREVIEWS_PER_CALL)) {
+      counts.addAll(api.previews(part));
+      bar.advance(part.size());
+    }
+    return counts;
+  }
+
+  private void conclude(BatchErasure erasure, SafeCsv csv) {
+    Multiset<String> states = HashMultiset.create();
+    erasure.report(
+        verdict -> {
+          states.add(verdict.state());
+          print(verdict, verdict.describe());
+          if (report != null) {
+            Io.run(() -> verdict.writeTo(csv));
+          }
+        });
+    int held = states.count("held");
+    int partial = states.count("partial");
+    String tally =
+        "%,d complete, %,d partial, %,d held.".formatted(states.count("complete"), partial, held);
+    if (held > 0) {
+      throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");
+    }
+    if (waits() && partial > 0) {
+      throw new Failure(Failure.Kind.PARTIAL, tally + " The cluster keeps retrying.");
+    }
+    if (states.size() > 1) {
+      progress().println(tally);
     }
   }
 
-  private void await(AuthorityClient authority, List<Long> ids)
-      throws InterruptedException, ExecutionException {
-    CompletableFuture<?> all =
-        CompletableFuture.allOf(
-            ids.stream().map(authority::awaitComplete).toArray(CompletableFuture<?>[]::new));
-    if (timeoutS != null) {
-      all.completeOnTimeout(null, timeoutS, TimeUnit.SECONDS);
-    }
-    try {
-      all.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (TimeoutException slow) {
-      remarks()
-          .println(
-              "Acknowledged; waiting for the stores. Ctrl-C ends only the wait, and \"cenotaph status SUBJECT\" names those pending.");
-      all.get();
-    }
-  }
-
-  /** Prints each erasure as it stands, and returns how many are partial. */
-  private int report(AuthorityClient authority, List<Long> ids) {
-    int partial = 0;
-    for (List<Long> window : Lists.partition(ids, LOOK_UPS_AT_ONCE)) {
-      for (CompletableFuture<Erasure> answer : window.stream().map(authority::erasure).toList()) {
-        Result result = Result.of(answer.join());
-        partial += result.pendingStores().isEmpty() ? 0 : 1;
-        print(result, ErasureText.headline(result.id(), result.subject(), result.pendingStores()));
-      }
-    }
-    return partial;
+  private boolean waits() {
+    return waitUntilComplete || timeoutS != null;
   }
 }

@@ -12,8 +12,21 @@ import java.util.stream.Collectors;
  *
  * @param rows by store, for those that answered
  * @param unknown the stores that did not
+ * @param warnings the API's names for what looks like a mistake
  */
-public record RowCounts(String subject, Map<String, Long> rows, List<String> unknown) {
+public record RowCounts(
+    String subject,
+    Map<String, Long> rows,
+    List<String> unknown,
+    boolean erased,
+    List<String> warnings) {
+  private static final Map<String, String> WARNINGS =
+      Map.of(
+          "not_found", "found nowhere, so check for a typo",
+          "large", "unusually large",
+          "uncounted", "not counted by every store",
+          "held", "under a legal hold, so the request will wait");
+
   static RowCounts of(JsonNode preview) {
     Map<String, Long> rows = new TreeMap<>();
     List<String> unknown = new ArrayList<>();
@@ -27,7 +40,29 @@ public record RowCounts(String subject, Map<String, Long> rows, List<String> unk
                 unknown.add(store);
               }
             });
-    return new RowCounts(preview.path("subject").asText(), rows, unknown);
+    return new RowCounts(
+        preview.path("subject").asText(),
+        rows,
+        unknown,
+        preview.path("erased").asBoolean(),
+        preview.path("warnings").valueStream().map(JsonNode::asText).toList());
+  }
+
+  /** The totals of a batch, and a line for each kind of warning in it. */
+  public static String summarise(List<RowCounts> all) {
+    StringBuilder text =
+        new StringBuilder(
+            "%,d subjects, %,d rows."
+                .formatted(all.size(), all.stream().mapToLong(RowCounts::total).sum()));
+    all.stream()
+        .flatMap(counts -> counts.warnings.stream())
+        .collect(Collectors.groupingBy(RowCounts::inWords, TreeMap::new, Collectors.counting()))
+        .forEach((warning, count) -> text.append("\n  %,d %s".formatted(count, warning)));
+    return text.toString();
+  }
+
+  private static String inWords(String warning) {
+    return WARNINGS.getOrDefault(warning, warning);
   }
 
   public long total() {
@@ -44,6 +79,8 @@ public record RowCounts(String subject, Map<String, Long> rows, List<String> unk
     return subject
         + ": "
         + (total() == 0 ? "no rows found" : total() + (total() == 1 ? " row: " : " rows: ") + found)
-        + (unknown.isEmpty() ? "" : "; no answer from " + String.join(", ", unknown));
+        + (unknown.isEmpty() ? "" : "; no answer from " + String.join(", ", unknown))
+        + (erased ? "; erased already" : "")
+        + warnings.stream().map(w -> " [" + inWords(w) + "]").collect(Collectors.joining());
   }
 }

@@ -1,0 +1,66 @@
+package dev.cenotaph.cli.operator;
+
+import com.google.common.base.Joiner;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.intake.SafeCsv;
+import dev.cenotaph.protocol.v1.EraseResult;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one subject of an {@code erase} command.
+ *
+ * @param result {@code new}, {@code already_erased} or {@code held}
+ * @param lines those of the file that name it
+ */
+record Verdict(
+    String id,
+    String subject,
+    @Nullable Long generation,
+    String state,
+    List<String> pendingStores,
+    String result,
+    List<Integer> lines) {
+
+  static final List<String> COLUMNS =
+      List.of("line", "subject", "result", "erasure_id", "state", "pending_stores");
+
+  static Verdict of(String subject, EraseResult answer, List<String> pending, List<Integer> lines) {
+    if (answer.getHeldRequest() != 0) {
+      String id = HoldBook.requestId(answer.getHeldRequest());
+      return new Verdict(id, subject, null, "held", List.of(), "held", lines);
+    }
+    return new Verdict(
+        Long.toString(answer.getErasureId()),
+        subject,
+        answer.getGeneration(),
+        pending.isEmpty() ? "complete" : "partial",
+        pending,
+        answer.getCreated() ? "new" : "already_erased",
+        lines);
+  }
+
+  String describe() {
+    String where =
+        lines.isEmpty()
+            ? ""
+            : (lines.size() == 1 ? "line " : "lines ") + Joiner.on(", ").join(lines) + ": ";
+    if (generation == null) {
+      return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
+          .formatted(where, id, subject);
+    }
+    return where
+        + ErasureText.headline(id, subject, pendingStores)
+        + (result.equals("new") ? "" : " It had been asked for before.");
+  }
+
+  /** Writes a row for each line that names the subject. */
+  void writeTo(SafeCsv csv) throws IOException {
+    String pending = String.join(" ", pendingStores);
+    for (int i = 0; i < Math.max(1, lines.size()); i++) {
+      String line = lines.isEmpty() ? "" : lines.get(i).toString();
+      csv.row(List.of(line, subject, i == 0 ? result : "repeat", id, state, pending));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.cenotaph.intake;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Text that is a valid id, but in a file is more likely to be something else. */
+final class Doubts {
+  private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
+  private static final String REFILL = "; format the column as text and enter the ids again";
+  private static final Pattern LONG_NUMBER = Pattern.compile("\\d{16,}");
+  private static final Pattern ROUNDED = Pattern.compile("\\d{15}0+");
+  private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z_.:#-]*");
+
+  private record Rule(Pattern pattern, String doubt) {
+    Rule(String regex, String doubt) {
+      this(Pattern.compile(regex, Pattern.CASE_INSENSITIVE), doubt);
+    }
+  }
+
+  private static final List<Rule> RULES =
+      List.of(
+          new Rule(
+              "-?\\d+([.,]\\d+e[+-]?|e[+-])\\d+",
+              "looks like a number that a spreadsheet has shortened" + REFILL),
+          new Rule(
+              "\\d+[.,]0+|\\d{1,3}([,']\\d{3})+(\\.0+)?|\\d{1,3}(\\.\\d{3}){1,2}(,0+)?",
+              "looks like a number that a spreadsheet has reformatted" + REFILL),
+          new Rule(
+              "\\d{1,2}([/.])\\d{1,2}\\1\\d{4}|\\d{1,2}/\\d{1,2}/\\d{2}|\\d{1,2}-%s(-\\d{2,4})?"
+                  .formatted(MONTH),
+              "looks like an id that a spreadsheet has turned into a date" + REFILL),
+          new Rule(
+              "#+|#(n/a|ref!|value!|name\\?|num!|null!|div/0!)|n/a|null|none|nan|-+",
+              "stands for a missing value; enter the id or delete the line"),
+          new Rule(
+              "'[\\d=+@-].*",
+              "starts with an apostrophe, which may only be a spreadsheet's mark for text"),
+          new Rule(
+              "((customer|client|user|account|member|subject)s?[_-]?)?(ids?|number|ref|key)"
+                  + "|(customer|client|user|account|member|subject|name|e-?mail|ticket)s?"
+                  + "|(grand[_-]?|sub)?totals?:?",
+              "looks like a heading or a total; name the column \"subject\" or delete the line"));
+
+  private Doubts() {}
+
+  /** Says why an id is in doubt, as the end of a sentence. */
+  static Optional<String> about(String id) {
+    return RULES.stream()
+        .filter(rule -> rule.pattern.matcher(id).matches())
+        .findFirst()
+        .map(Rule::doubt);
+  }
+
+  /** Whether the first id of a file with no header is a word, and unlike all that follow it. */
+  static boolean standsOut(String first, List<String> rest) {
+    return WORD.matcher(first).matches()
+        && !rest.isEmpty()
+        && ((rest.size() > 1 && rest.stream().allMatch(Doubts::hasDigit))
+            || (capitalised(first) && rest.stream().noneMatch(Doubts::capitalised)));
+  }
+
+  /**
+   * A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. Some real ids end in
+   * zeros too, so one long number that does not clears them all.
+   */
+  static List<String> rounded(List<String> ids) {
+    List<String> numbers = ids.stream().filter(LONG_NUMBER.asMatchPredicate()).toList();
+    return numbers.stream().allMatch(ROUNDED.asMatchPredicate()) ? numbers : List.of();
+  }
+
+  static boolean hasDigit(String text) {
+    return text.chars().anyMatch(Character::isDigit);
+  }
+
+  private static boolean capitalised(String text) {
+    return text.length() > 1
+        && Character.isUpperCase(text.charAt(0))
+        && Character.isLowerCase(text.charAt(1));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.cenotaph.intake;
+
+import com.google.common.base.Ascii;
+import dev.cenotaph.intake.SubjectFile.Entry;
+import dev.cenotaph.intake.SubjectFile.Remark;
+import dev.cenotaph.protocol.Ids;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Judges the cells that should hold ids, and collects what is found on each line. */
+final class Findings {
+  private static final int REMARKS_KEPT = 1000;
+  private static final int CHARS_QUOTED = 60;
+
+  /** How a spreadsheet is told that a cell is text. It also tells us to doubt nothing. */
+  private static final Pattern LITERAL = Pattern.compile("=\"([^\"]+)\"");
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Remark> notes = new ArrayList<>();
+  private final List<Remark> flaws = new ArrayList<>();
+  private final Map<String, Integer> firstLines = new HashMap<>();
+
+  /** The ids that nothing has vouched for. */
+  private final List<String> plain = new ArrayList<>();
+
+  private int flawCount;
+
+  /** The start of some text, with nothing in it that a terminal would act on. */
+  static String quote(String text) {
+    return '"' + Ascii.truncate(text, CHARS_QUOTED, "...").replaceAll("\\p{C}", "?") + '"';
+  }
+
+  void cell(int line, String cell) {
+    Matcher literal = LITERAL.matcher(cell);
+    if (literal.matches()) {
+      exactly(line, literal.group(1));
+      return;
+    }
+    Doubts.about(cell)
+        .ifPresentOrElse(
+            doubt -> doubt(line, cell, doubt),
+            () -> {
+              if (exactly(line, cell)) {
+                plain.add(cell);
+              }
+            });
+  }
+
+  /** Takes an id as it stands, and says whether it is valid. */
+  boolean exactly(int line, String id) {
+    String flaw = Ids.flaw(id);
+    if (flaw == null) {
+      entries.add(new Entry(line, id, firstLines.putIfAbsent(id, line)));
+    } else {
+      flaw(line, quote(id) + " is no subject id: an id " + flaw);
+    }
+    return flaw == null;
+  }
+
+  void note(int line, String text) {
+    if (notes.size() < REMARKS_KEPT) {
+      notes.add(new Remark(line, text));
+    }
+  }
+
+  void flaw(int line, String text) {
+    if (++flawCount <= REMARKS_KEPT) {
+      flaws.add(new Remark(line, text));
+    }
+  }
+
+  SubjectFile finish(boolean hasHeader) {
+    for (String id : Doubts.rounded(plain)) {
+      doubt(lineOf(id), id, "may have lost every digit after the 15th in a spreadsheet");
+    }
+    if (!hasHeader && !plain.isEmpty() && lineOf(plain.get(0)) == entries.get(0).line()) {
+      String first = plain.get(0);
+      if (Doubts.standsOut(first, plain.subList(1, plain.size()))) {
+        flaw(
+            lineOf(first),
+            quote(first)
+                + " is unlike the ids below it. If it is a heading, change it to \"subject\";"
+                + " if it is an id, add the line \"subject\" above it");
+      }
+    }
+    flaws.sort(Comparator.comparingInt(Remark::line));
+    return new SubjectFile(flawCount == 0 ? entries : List.of(), notes, flaws, flawCount);
+  }
+
+  private void doubt(int line, String id, String doubt) {
+    flaw(line, "%s %s. If it is the id, write =%s".formatted(quote(id), doubt, quote(id)));
+  }
+
+  private int lineOf(String id) {
+    return Objects.requireNonNull(firstLines.get(id));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.cenotaph.intake;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+
+/**
+ * Writes lists of erasures as CSV in which a spreadsheet runs nothing and changes no id, and which
+ * {@link SubjectFile} reads back exactly. An apostrophe marks a cell as text.
+ */
+public final class SafeCsv {
+  /** A file with this column is taken for ours. */
+  static final String MARK_COLUMN = "erasure_id";
+
+  /** A cell starts after any delimiter, for a spreadsheet that expects another than the comma. */
+  private static final String CELL_START = "(?<![^,;\\t\\r\\n])";
+
+  private static final Pattern ACTIVE = Pattern.compile(CELL_START + "(?=[\\s\"]*[=+@'-])");
+  private static final Pattern GUARD = Pattern.compile(CELL_START + "'");
+
+  /** Could be taken for a number or a date, unless it is a small whole number. */
+  private static final Pattern FRAGILE =
+      Pattern.compile("(?![1-9]\\d{0,10}$)[\\d.($].*|(?i)true|false");
+
+  private final CSVPrinter printer;
+  private final List<String> columns;
+
+  /** Writes the header, which must name {@code subject} and {@code erasure_id}. */
+  public SafeCsv(Appendable out, List<String> columns) throws IOException {
+    checkArgument(
+        columns.containsAll(List.of("subject", MARK_COLUMN)),
+        "The columns must include subject and %s",
+        MARK_COLUMN);
+    this.columns = columns;
+    printer = CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get().print(out);
+    printer.printRecord(columns.stream().map(SafeCsv::guard));
+  }
+
+  public void row(List<String> cells) throws IOException {
+    checkArgument(cells.size() == columns.size(), "A row must have a cell for each column");
+    List<String> guarded = new ArrayList<>(cells.stream().map(SafeCsv::guard).toList());
+    int column = columns.indexOf("subject");
+    String id = guarded.get(column);
+    if (!id.startsWith("'")
+        && (FRAGILE.matcher(id).matches() || Doubts.about(id).isPresent() || Cells.blank(id))) {
+      guarded.set(column, "'" + id);
+    }
+    printer.printRecord(guarded);
+  }
+
+  static String unguard(String cell) {
+    return GUARD.matcher(cell).replaceAll("");
+  }
+
+  private static String guard(String text) {
+    return ACTIVE.matcher(text).replaceAll("'");
+  }
+}

@@ -1,0 +1,40 @@
+package dev.cenotaph.intake;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a file of subjects says: one id a line, or CSV with a {@code subject} column. A file with a
+ * flaw gives no entries, so that no caller can erase a part of it.
+ *
+ * @param entries one for each line that names a subject, in order
+ * @param notes what was left unread, such as a title
+ * @param flaws the first of the lines that are wrong or ambiguous
+ * @param flawCount how many of those there are in all
+ */
+public record SubjectFile(
+    List<Entry> entries, List<Remark> notes, List<Remark> flaws, int flawCount) {
+
+  /** Lines count from 1. {@code repeatOf} is the earlier line with the same subject. */
+  public record Entry(int line, String subject, @Nullable Integer repeatOf) {}
+
+  public record Remark(int line, String text) {
+    public String describe() {
+      return "line " + line + ": " + text;
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if this is not text, or has too many lines. */
+  public static SubjectFile parse(byte[] content, int maxLines) {
+    String text = new String(content, UTF_8);
+    checkArgument(
+        text.indexOf('\0') < 0,
+        "This is not UTF-8 text; it may be a workbook or UTF-16. Save it as \"CSV UTF-8\".");
+    List<String> lines = text.replace("\uFEFF", "").lines().limit(maxLines + 1L).toList();
+    checkArgument(lines.size() <= maxLines, "A file may have %s lines; split it.", maxLines);
+    return new Reading(lines).result();
+  }
+}

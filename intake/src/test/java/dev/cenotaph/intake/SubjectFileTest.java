@@ -1,0 +1,108 @@
+package dev.cenotaph.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.cenotaph.intake.SubjectFile.Entry;
+import dev.cenotaph.intake.SubjectFile.Remark;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubjectFileTest {
+  static SubjectFile read(String text) {
+    return SubjectFile.parse(text.getBytes(UTF_8), 100_000);
+  }
+
+  static List<String> subjects(String text) {
+    SubjectFile file = read(text);
+    assertThat(file.flaws()).isEmpty();
+    return file.entries().stream().map(Entry::subject).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "007\ncus-2",
+        "\uFEFF007\r\n\r\n  cus-2\u00A0\r\n",
+        "\"007\"\r\"cus-2\"\r",
+        "\uFEFFSUBJECT\n007\nSubject\ncus-2\n",
+        "ticket,subject\nT-1,007\n,\nT-2, cus-2 \n",
+        "Name;Subject;Note\r\n\"Lee; Ann\";007;\"two\r\nlines\"\r\n;;\r\nBo;\"cus-2\"\r\n",
+        "note\tsubject\n\t007\na, b\tcus-2\n",
+        "Requests for \"January,,\nExported:,2027-01-05,\n,,\nsubject,ticket,\n007,T,\ncus-2,T,",
+        "Requests\n\nSubject ID\n007\ncus-2",
+        "sep=;\nsubject;ticket\n=\"007\";T\n\uFEFFsubject;ticket\ncus-2;T",
+        "\"subject\",\"erasure_id\"\n\"'007\",\"1\"\n\"cus-2\",\"2\""
+      })
+  void everyFormGivesTheSameSubjects(String text) {
+    assertThat(subjects(text)).containsExactly("007", "cus-2");
+  }
+
+  @Test
+  void idsStayText() {
+    assertThat(subjects("../x\n\"a,b\"\nsubject-1\n=1+1\na\"b\n1e5\n10.0.0.1\n=\"1.23E+11\""))
+        .containsExactly("../x", "a,b", "subject-1", "=1+1", "a\"b", "1e5", "10.0.0.1", "1.23E+11");
+    assertThat(subjects("ann\nbob\nAnn")).containsExactly("ann", "bob", "Ann");
+    assertThat(subjects("4000123412341230\n4000123412341231")).hasSize(2);
+  }
+
+  @Test
+  void linesAreCountedAsAnEditorDoes() {
+    SubjectFile file = read("A title\nsubject,note\na,\"x\ny\"\n\nb,\na,");
+    assertThat(file.entries())
+        .containsExactly(new Entry(3, "a", null), new Entry(6, "b", null), new Entry(7, "a", 3));
+    assertThat(file.notes()).extracting(Remark::line).containsExactly(1, 2);
+  }
+
+  static Stream<Arguments> flawed() {
+    return Stream.of(
+        arguments("a1\nb c", 2, "no space"),
+        arguments("subject,n\na,1\n1.23E+11,2", 3, "shortened"),
+        arguments("subject;n\n1,23457E+11;2", 2, "shortened"),
+        arguments("subject\n1042.0", 2, "reformatted"),
+        arguments("subject\n3-Mar", 2, "date"),
+        arguments("subject\n#N/A", 2, "missing"),
+        arguments("subject\n'007", 2, "apostrophe"),
+        arguments("subject\n4000123412341230", 2, "15th"),
+        arguments("customer_id\nann\nbob", 1, "heading"),
+        arguments("Kundennummer\n1001", 1, "heading"),
+        arguments("kunde\n1001\n1002", 1, "heading"),
+        arguments("subject,rows\na,1\nTotal,1", 3, "total"),
+        arguments("a1\na2,T-2", 2, "several columns"),
+        arguments("subject\na;b", 2, "several columns"),
+        arguments("cus-1\nsubject\ncus-2", 1, "above the header"),
+        arguments("T-1,cus-1\nticket,subject\nT-2,cus-2", 1, "above the header"),
+        arguments("subject,Subject\na,b", 1, "more than one"),
+        arguments("name,subject\nLee,Ann,cus-1", 2, "3 cells"),
+        arguments("name,subject\nAnn,", 2, "empty"),
+        arguments("subject,ticket\na;T-1", 2, "another delimiter"),
+        arguments("subject,case\na,1\ncase,subject\n2,b", 3, "second"),
+        arguments("subject,note\na,x\nb,\"open\nc,y", 3, "quotes"),
+        arguments("subject,erasure_id,state\na,h1,cancelled", 2, "cancelled"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("flawed")
+  void aFlawIsNamedByLineAndLeavesNothingToErase(String text, int line, String cause) {
+    SubjectFile file = read(text);
+    assertThat(file.entries()).isEmpty();
+    assertThat(file.flaws()).extracting(Remark::line).containsExactly(line);
+    assertThat(file.flaws().get(0).text()).contains(cause);
+  }
+
+  @Test
+  void whatIsNotAShortEnoughTextIsRefusedWhole() {
+    assertThatThrownBy(() -> SubjectFile.parse("a\n".getBytes(UTF_16), 9))
+        .hasMessageContaining("CSV UTF-8");
+    assertThatThrownBy(() -> SubjectFile.parse("a\nb\nc".getBytes(UTF_8), 2))
+        .hasMessageContaining("2 lines");
+  }
+}
