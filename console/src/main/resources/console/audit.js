@@ -1,0 +1,88 @@
+import { queryString } from "./api.js";
+import { h } from "./dom.js";
+import { download } from "./download.js";
+import { moment, words } from "./format.js";
+import { button, input } from "./forms.js";
+import { remoteList, searchForm } from "./lists.js";
+import { card, code, column, heading, muted, stack, table } from "./widgets.js";
+
+const COMMON_TYPES = [
+  "erasure_requested",
+  "write_refused",
+  "replay_refused",
+  "erasure_held",
+  "hold_placed",
+  "hold_lifted",
+  "subject_exported",
+  "subject_reopened",
+  "lapse",
+  "token_created",
+  "token_revoked",
+];
+const NOT_DETAILS = [
+  "at",
+  "type",
+  "subject",
+  "store",
+  "by",
+  "log",
+  "position",
+  "boot_id",
+  "sequence",
+];
+
+const COLUMNS = [
+  column("Time", (e) => moment(e.at)),
+  column("Event", (e) => h("strong", null, words(e.type))),
+  column(
+    "Subject",
+    (e) =>
+      e.subject &&
+      h("a", { href: `#/erasures${queryString({ subject: e.subject })}` }, code(e.subject)),
+  ),
+  column("Store", (e) => e.store),
+  column("By", (e) => e.by),
+  column("Details", details),
+];
+
+export function auditPage({ query, signal }) {
+  const { subject, store, type, since, until } = query;
+  const search = searchForm(
+    "audit",
+    input("Subject (exact)", "subject", { value: subject }),
+    input("Store", "store", { value: store }),
+    input("Type", "type", { value: type, list: "types" }),
+    input("From (UTC)", "since", { value: since, type: "datetime-local" }),
+    input("Before (UTC)", "until", { value: until, type: "datetime-local" }),
+    h(
+      "datalist",
+      { id: "types" },
+      COMMON_TYPES.map((value) => h("option", { value })),
+    ),
+  );
+  const list = remoteList({
+    path: "/v1/audit",
+    query: { subject, store, type, since: since && `${since}:00Z`, until: until && `${until}:00Z` },
+    signal,
+    draw: (items) => table(COLUMNS, items, "No event matches."),
+  });
+  const checkpoint = button("Signed checkpoint", () =>
+    download("checkpoint.json", "/v1/audit/checkpoint"),
+  );
+  return stack(
+    heading("Audit trail", checkpoint),
+    card(null, search, list.element),
+    muted(
+      "Oldest first. ",
+      code("cenotaph audit-export"),
+      " gives the whole trail with its signatures.",
+    ),
+  );
+}
+
+function details(event) {
+  const rest = Object.entries(event).filter(
+    ([name, value]) => !NOT_DETAILS.includes(name) && value !== null,
+  );
+  return muted(rest.map(([name, value]) => `${name.replaceAll("_", " ")}: ${value}`).join(" · "));
+}

@@ -1,0 +1,112 @@
+import { chunks, post, queryString } from "./api.js";
+import { h, update } from "./dom.js";
+import { downloadCsv } from "./download.js";
+import { number } from "./format.js";
+import { button, toast } from "./forms.js";
+import { localList } from "./lists.js";
+import {
+  badge,
+  card,
+  code,
+  column,
+  erasureLink,
+  muted,
+  notice,
+  progress,
+  row,
+  stack,
+  table,
+  tile,
+} from "./widgets.js";
+
+const SUBJECTS_PER_CALL = 5000;
+
+/** An acknowledgement is not a completion, so none of these is green. */
+const RESULTS = {
+  new: ["plain", "Acknowledged"],
+  already_erased: ["plain", "Requested before"],
+  held: ["hold", "Held, not erased"],
+  repeat: ["plain", "Repeated line"],
+  unconfirmed: ["bad", "Unconfirmed"],
+};
+
+const COLUMNS = [
+  column("Line", (r) => r.line),
+  column("Subject", (r) => code(r.subject)),
+  column("Result", (r) => badge(...RESULTS[r.result])),
+  column("Erasure", (r) => r.id && erasureLink(r.id)),
+];
+
+/** Sends a file's subjects in parts. It goes on if its page is left, and can resume after a failure. */
+export function eraseBatch(entries, terms, area) {
+  const subjects = entries.filter((entry) => !entry.repeat_of).map((entry) => entry.subject);
+  const answers = new Map();
+  const warnOfLeaving = (event) => event.preventDefault();
+
+  async function send() {
+    const meter = stack();
+    let failure;
+    area.replaceChildren(card("Sending", meter));
+    addEventListener("beforeunload", warnOfLeaving);
+    try {
+      for (const part of chunks(subjects.slice(answers.size), SUBJECTS_PER_CALL)) {
+        update(
+          meter,
+          progress("Subjects sent", answers.size, subjects.length),
+          muted(`${number(answers.size)} of ${number(subjects.length)}`),
+        );
+        const { items } = await post("/v1/erasures/batch", { subjects: part, ...terms });
+        items.forEach((item) => answers.set(item.subject, item));
+      }
+    } catch (error) {
+      failure = `Stopped after ${number(answers.size)} of ${number(subjects.length)} subjects: ${error.message} Sending the file again is safe.`;
+    }
+    removeEventListener("beforeunload", warnOfLeaving);
+    if (!area.isConnected) toast(failure ? "bad" : "plain", failure ?? "The whole file was sent.");
+    const outcome = failure ? notice("bad", failure, " ", button("Resume", send)) : followUp(terms);
+    area.replaceChildren(
+      card("Results", outcome, report(entries.map((entry) => resultOf(entry, answers)))),
+    );
+    area.querySelector("h2").focus();
+  }
+  send();
+}
+
+function resultOf({ line, subject, repeat_of }, answers) {
+  const answer = answers.get(subject);
+  return {
+    line,
+    subject,
+    id: answer?.id,
+    result: answer ? (repeat_of ? "repeat" : answer.result) : "unconfirmed",
+  };
+}
+
+function followUp({ ticket }) {
+  const link = h("a", { href: `#/erasures${queryString({ ticket })}` }, "Follow them in the list");
+  return notice(
+    "plain",
+    "Every line was sent. An acknowledged erasure is partial until each store confirms. ",
+    link,
+    ".",
+  );
+}
+
+function report(results) {
+  const groups = Map.groupBy(results, (r) => r.result);
+  const save = () =>
+    downloadCsv(
+      "results.csv",
+      ["line", "subject", "result", "erasure_id"],
+      results.map((r) => [r.line, r.subject, r.result, r.id]),
+    );
+  return [
+    h(
+      "div",
+      { class: "tiles" },
+      [...groups].map(([result, group]) => tile(badge(...RESULTS[result]), group.length)),
+    ),
+    row(button("Download results", save)),
+    localList(results, (part) => table(COLUMNS, part)),
+  ];
+}

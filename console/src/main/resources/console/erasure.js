@@ -1,0 +1,182 @@
+import { get, post } from "./api.js";
+import { h, update } from "./dom.js";
+import { download } from "./download.js";
+import { due } from "./erasures.js";
+import { count, moment, number, relative, some } from "./format.js";
+import { button, confirmation, toast } from "./forms.js";
+import { refusedWrites, timeline } from "./history.js";
+import { holdsTable } from "./holds.js";
+import { live } from "./live.js";
+import {
+  badge,
+  card,
+  code,
+  column,
+  facts,
+  heading,
+  muted,
+  notice,
+  numeric,
+  progress,
+  row,
+  stack,
+  stateBadge,
+  table,
+} from "./widgets.js";
+
+const EVENTS_READ = 500;
+
+const STORE_COLUMNS = [
+  column("Store", (s) => h("strong", null, s.name)),
+  column("Status", storeStatus),
+  numeric("Rows removed", (s) => s.rows_removed),
+  numeric("Attempts", (s) => s.attempts),
+  column("Last error", (s) => s.last_error),
+  column("Next retry", (s) => s.pending && relative(s.retry_at)),
+  column("Bytes purged", (s) => relative(s.purged_at) ?? muted("not yet")),
+];
+
+export function erasurePage({ id, signal, operator, pulse }) {
+  const body = stack();
+  const controls = row();
+  let paused = [];
+  pulse.watch(signal, ({ stores }) => (paused = stores.filter((s) => s.paused).map((s) => s.name)));
+  const refresh = live({
+    signal,
+    pauseMs: 1000,
+    async load() {
+      const erasure = await get(`/v1/erasures/${id}`);
+      return {
+        erasure,
+        trail: await get("/v1/audit", { subject: erasure.subject, limit: EVENTS_READ }),
+      };
+    },
+    show({ erasure, trail }) {
+      const stores = storesOf(erasure, paused);
+      update(controls, operator && actions(erasure, refresh));
+      update(
+        body,
+        summary(erasure, stores),
+        erasure.holds.length > 0 &&
+          card("Legal holds", holdsTable(erasure.holds, operator, refresh)),
+        stores.length > 0 && card("Stores", table(STORE_COLUMNS, stores)),
+        h(
+          "div",
+          { class: "columns" },
+          timeline(erasure, trail),
+          erasure.generation && stack(certificate(erasure), refusedWrites(erasure, trail)),
+        ),
+      );
+    },
+  });
+  return stack(heading(`${id.startsWith("h") ? "Request" : "Erasure"} ${id}`, controls), body);
+}
+
+/** Those that are pending come first. */
+function storesOf(erasure, paused) {
+  return Object.entries(erasure.stores)
+    .map(([name, store]) => ({
+      ...store,
+      name,
+      pending: erasure.pending_stores.includes(name),
+      paused: paused.includes(name),
+    }))
+    .sort((a, b) => b.pending - a.pending);
+}
+
+function storeStatus(store) {
+  if (store.pending)
+    return [
+      badge("warn", store.lapses ? "◐ Rows came back" : "◐ Pending"),
+      store.paused && badge("hold", "Sweeps paused"),
+    ];
+  return store.verified_at
+    ? badge("good", "✓ Verified empty")
+    : badge("bad", "Retired, never verified");
+}
+
+function summary(erasure, stores) {
+  const verified = stores.filter((s) => !s.pending && s.verified_at).length;
+  const rows = stores.reduce((sum, s) => sum + s.rows_removed, 0);
+  const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${count(rows, "row")} removed`;
+  return card(
+    null,
+    row(h("h2", null, code(erasure.subject)), stateBadge(erasure.state)),
+    h("div", { role: "status", class: "stack" }, verdict(erasure, stores)),
+    stores.length > 0 &&
+      h(
+        "div",
+        null,
+        progress("Stores verified", verified, stores.length, erasure.state),
+        muted(tally),
+      ),
+    facts({
+      Ticket: erasure.ticket,
+      "Requested by": erasure.requested_by,
+      Requested: moment(erasure.requested_at),
+      Due: due(erasure),
+      Generation: erasure.generation,
+    }),
+  );
+}
+
+function verdict(erasure, stores) {
+  const unverified = stores.filter((s) => !s.pending && !s.verified_at).map((s) => s.name);
+  switch (erasure.state) {
+    case "partial":
+      return notice(
+        "warn",
+        `Not complete: waiting for ${some(erasure.pending_stores, 6)}. Writes are refused and reads return nothing, but rows may remain.`,
+      );
+    case "held":
+      return notice(
+        "hold",
+        "Nothing is erased. This request starts by itself when the last legal hold ends.",
+      );
+    case "cancelled":
+      return notice("plain", `Cancelled by ${erasure.cancelled_by}. Nothing was erased.`);
+    default:
+      return unverified.length
+        ? notice(
+            "warn",
+            `Every store in service has confirmed zero rows. Retired without confirming: ${unverified.join(", ")}.`,
+          )
+        : notice("good", "Every store has confirmed zero rows by an independent check.");
+  }
+}
+
+function certificate({ id, state }) {
+  if (state !== "complete")
+    return card(
+      "Certificate",
+      muted("None while the erasure is partial. It is issued once every store has confirmed."),
+    );
+  const path = `/v1/erasures/${id}/certificate`;
+  return card(
+    "Certificate",
+    muted("Signed, and checked offline with ", code("cenotaph verify"), "."),
+    row(
+      button("Download JSON", () => download(`certificate-${id}.json`, path), { class: "primary" }),
+      button("Printable page", () => download(`certificate-${id}.html`, `${path}?format=html`)),
+      button("Public key", () => download("public-key.pem", "/v1/public-key")),
+    ),
+  );
+}
+
+function actions({ id, subject, state }, refresh) {
+  async function retry() {
+    const { stores } = await post(`/v1/erasures/${id}/retry`);
+    toast("plain", `Asked ${some(stores)} to retry now.`);
+  }
+  async function cancel() {
+    const text = `${subject} will not be erased when its holds end.`;
+    if (!(await confirmation({ title: `Withdraw request ${id}?`, text, verb: "Withdraw request" })))
+      return;
+    await post(`/v1/erasures/${id}/cancel`);
+    await refresh();
+  }
+  return [
+    state === "partial" && button("Retry now", retry),
+    state === "held" && button("Cancel request", cancel),
+  ];
+}

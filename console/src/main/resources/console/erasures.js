@@ -1,0 +1,159 @@
+import { page } from "./api.js";
+import { h, update } from "./dom.js";
+import { downloadCsv } from "./download.js";
+import { count, number, relative, some } from "./format.js";
+import { button, input, select } from "./forms.js";
+import { remoteList, searchForm } from "./lists.js";
+import {
+  badge,
+  card,
+  code,
+  column,
+  erasureLink,
+  heading,
+  notice,
+  row,
+  stack,
+  stateBadge,
+  table,
+  tile,
+} from "./widgets.js";
+
+const STATES = [
+  ["", "Any"],
+  ["partial", "Partial"],
+  ["complete", "Complete"],
+  ["held", "Held"],
+  ["cancelled", "Cancelled"],
+  ["at_risk", "At risk"],
+];
+const AGES = [
+  ["", "Any"],
+  ["newer-3600", "Last hour"],
+  ["newer-86400", "Last 24 hours"],
+  ["older-60", "Over a minute"],
+  ["older-3600", "Over an hour"],
+  ["older-86400", "Over a day"],
+  ["older-604800", "Over 7 days"],
+  ["older-2592000", "Over 30 days"],
+];
+const EXPORT_ITEMS = 200_000;
+const EXPORT_PAGE = 1000;
+
+const COLUMNS = [
+  column("Subject", (e) => erasureLink(e.id, code(e.subject))),
+  column("Id", (e) => e.id),
+  column("State", (e) => stateBadge(e.state)),
+  column("Waiting for", (e) => some([...e.pending_stores, ...e.hold_reasons])),
+  column("Ticket", (e) => e.ticket),
+  column("Requested", (e) => relative(e.requested_at)),
+  column("Due", due),
+];
+
+/** The due date of a request that is still open. */
+export function due(erasure) {
+  if (erasure.state !== "partial" && erasure.state !== "held") return null;
+  const overdue = Date.parse(erasure.due_at) < Date.now();
+  return [
+    relative(erasure.due_at),
+    " ",
+    erasure.at_risk && badge("bad", overdue ? "Overdue" : "At risk"),
+  ];
+}
+
+export function erasuresPage({ query, signal, operator, pulse }) {
+  const filter = filterOf(query);
+  const summary = stack();
+  pulse.watch(signal, ({ counts, alerts }) => update(summary, alertNotice(alerts), tiles(counts)));
+  const list = remoteList({
+    path: "/v1/erasures",
+    query: filter,
+    signal,
+    pauseMs: 2000,
+    draw: (items) => table(COLUMNS, items, "No erasure matches."),
+  });
+  const search = searchForm(
+    "erasures",
+    input("Subject (exact)", "subject", { value: query.subject }),
+    input("Ticket (exact)", "ticket", { value: query.ticket }),
+    select("State", "state", STATES, query.state),
+    select("Age", "age", AGES, query.age),
+  );
+  const controls = row(
+    button("Export CSV", () => exportList(filter, signal)),
+    operator && h("a", { class: "button primary", href: "#/intake" }, "New erasure"),
+  );
+  return stack(heading("Erasures", controls), summary, card(null, search, list.element));
+}
+
+function filterOf({ subject, ticket, state, age }) {
+  const [side, seconds] = age?.split("-") ?? [];
+  return {
+    subject,
+    ticket,
+    ...(state === "at_risk" ? { at_risk: "true" } : { state }),
+    [`${side}_than_s`]: seconds,
+  };
+}
+
+function alertNotice(alerts) {
+  return (
+    alerts.length > 0 &&
+    notice(
+      "bad",
+      `${count(alerts.length, "sweep")} failing repeatedly. `,
+      h("a", { href: "#/stores" }, "See the stores"),
+    )
+  );
+}
+
+function tiles(counts) {
+  const link = (state, label = stateBadge(state)) =>
+    tile(label, counts[state], `#/erasures?state=${state}`);
+  return h(
+    "div",
+    { class: "tiles" },
+    link("partial"),
+    link("at_risk", badge("bad", "! At risk")),
+    link("held"),
+    link("complete"),
+  );
+}
+
+async function exportList(filter, signal) {
+  const rows = [];
+  let cursor = null;
+  do {
+    const { items, next } = await page("/v1/erasures", { ...filter, cursor }, EXPORT_PAGE, signal);
+    if (signal.aborted) throw new Error("The export stopped, because its page was left.");
+    rows.push(
+      ...items.map((e) => [
+        e.subject,
+        e.id,
+        e.state,
+        e.pending_stores.join(" "),
+        e.ticket,
+        e.requested_by,
+        e.requested_at,
+        e.due_at,
+      ]),
+    );
+    if (rows.length > EXPORT_ITEMS)
+      throw new Error(`More than ${number(EXPORT_ITEMS)} erasures match. Narrow the search.`);
+    cursor = next;
+  } while (cursor);
+  await downloadCsv(
+    "erasures.csv",
+    [
+      "subject",
+      "erasure_id",
+      "state",
+      "pending_stores",
+      "ticket",
+      "requested_by",
+      "requested_at",
+      "due_at",
+    ],
+    rows,
+  );
+}

@@ -1,0 +1,42 @@
+import { h } from "./dom.js";
+
+const UNITS = [
+  ["day", 86400],
+  ["hour", 3600],
+  ["minute", 60],
+  ["second", 1],
+];
+const RELATIVE = new Intl.RelativeTimeFormat("en", { style: "short" });
+
+export const number = (n) => n.toLocaleString("en");
+export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+/** "write_refused" as "Write refused". */
+export const words = (name) => name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
+
+/** A time in UTC, as certificates and the audit trail have it. */
+export function moment(iso) {
+  return iso && h("time", { datetime: iso }, `${iso.slice(0, 10)} ${iso.slice(11, 19)} UTC`);
+}
+
+export function relative(iso) {
+  if (!iso) return null;
+  const seconds = (Date.parse(iso) - Date.now()) / 1000;
+  const [unit, size] = UNITS.find(([, size]) => Math.abs(seconds) >= size) ?? [];
+  return h(
+    "time",
+    { datetime: iso, title: iso },
+    unit ? RELATIVE.format(Math.round(seconds / size), unit) : "now",
+  );
+}
+
+/** The end, in UTC, of the day that a date field holds. */
+export const endOfDay = (date) => (date ? `${date}T23:59:59Z` : undefined);
+
+/** Names a few, and counts the rest. */
+export function some(names, most = 3) {
+  return (
+    names.slice(0, most).join(", ") +
+    (names.length > most ? ` and ${names.length - most} more` : "")
+  );
+}

@@ -1,0 +1,82 @@
+import { queryString } from "./api.js";
+import { h } from "./dom.js";
+import { count, moment, relative, some, words } from "./format.js";
+import { card, column, muted, table } from "./widgets.js";
+
+const REFUSALS_SHOWN = 8;
+
+const REFUSAL_COLUMNS = [
+  column("When", (e) => relative(e.at)),
+  column("Store", (e) => e.store),
+  column("Reason", (e) => words(e.reason) + (e.type === "replay_refused" ? " (replay)" : "")),
+  column(
+    "Generation",
+    (e) => `${e.observed_generation ?? "none"}, expected ${e.expected_generation}`,
+  ),
+];
+
+const isRefusal = (event) => event.log === "refusals";
+const auditLink = (text, query) => h("a", { href: `#/audit${queryString(query)}` }, text);
+
+/** `trail` is the first page of the subject's audit events. */
+export function timeline(erasure, trail) {
+  const audited = trail.items
+    .filter((event) => !isRefusal(event))
+    .map((e) => [
+      e.at,
+      [
+        words(e.type),
+        e.erasure_id && e.erasure_id !== erasure.id && ` (${e.erasure_id})`,
+        e.store && ` in ${e.store}`,
+        e.by && ` by ${e.by}`,
+      ],
+    ]);
+  const steps = [
+    ...audited,
+    ...bySecond(erasure, "verified_at", "Verified empty"),
+    ...bySecond(erasure, "purged_at", "Bytes purged"),
+  ]
+    .sort(([a], [b]) => Date.parse(a) - Date.parse(b))
+    .map(([at, text]) => h("li", null, text, moment(at)));
+  const waiting =
+    erasure.state === "partial" &&
+    h("li", { class: "open" }, `Still waiting for ${some(erasure.pending_stores)}`);
+  return card(
+    "Timeline",
+    h("ol", { class: "timeline" }, steps, waiting),
+    trail.next &&
+      muted(
+        "Later events are in ",
+        auditLink("the audit trail", { subject: erasure.subject }),
+        ".",
+      ),
+  );
+}
+
+/** One step for all the stores that got somewhere within the same second. */
+function bySecond(erasure, field, what) {
+  const reached = Object.entries(erasure.stores).filter(([, store]) => store[field]);
+  return [...Map.groupBy(reached, ([, store]) => store[field].slice(0, 19)).values()].map(
+    (group) => [group[0][1][field], `${what}: ${some(group.map(([name]) => name))}`],
+  );
+}
+
+export function refusedWrites(erasure, trail) {
+  const refusals = trail.items.filter(
+    (event) => isRefusal(event) && event.expected_generation === erasure.generation,
+  );
+  const all = auditLink("All of this subject's", {
+    subject: erasure.subject,
+    type: "write_refused",
+  });
+  return card(
+    "Refused writes",
+    table(
+      REFUSAL_COLUMNS,
+      refusals.slice(0, REFUSALS_SHOWN),
+      trail.next ? "None among the subject's first events." : "None so far.",
+    ),
+    (refusals.length > 0 || trail.next) &&
+      muted(trail.next && "At least ", count(refusals.length, "refusal"), ". ", all),
+  );
+}

@@ -1,0 +1,81 @@
+import { get, post } from "./api.js";
+import { endOfDay, moment, relative, words } from "./format.js";
+import { button, confirmation, form, input, select, submit, toast } from "./forms.js";
+import { remoteList, searchForm } from "./lists.js";
+import { badge, card, code, column, heading, muted, stack, table } from "./widgets.js";
+
+export function holdsPage({ query, signal, operator }) {
+  const { element, refresh } = remoteList({
+    path: "/v1/holds",
+    query: { subject: query.subject, state: query.state },
+    signal,
+    pauseMs: 3000,
+    draw: (holds) => holdsTable(holds, operator, refresh),
+  });
+
+  async function place({ subject, reason, expires }, fields) {
+    await post("/v1/holds", { subject, reason, expires_at: endOfDay(expires) });
+    fields.reset();
+    toast("hold", `${subject} is under a legal hold.`);
+    await refresh();
+  }
+
+  const placing = card(
+    "Place a hold",
+    muted("A request to erase a held subject is saved, and starts when its last hold ends."),
+    form(
+      "row",
+      place,
+      input("Subject", "subject", { required: true }),
+      input("Reason", "reason", { required: true, maxlength: 1000 }),
+      input("Last day (optional, UTC)", "expires", { type: "date" }),
+      submit("Place hold"),
+    ),
+  );
+  const search = searchForm(
+    "holds",
+    input("Subject (exact)", "subject", { value: query.subject }),
+    select(
+      "Show",
+      "state",
+      [
+        ["", "Active"],
+        ["all", "Active and ended"],
+      ],
+      query.state,
+    ),
+  );
+  return stack(heading("Legal holds"), operator && placing, card(null, search, element));
+}
+
+export function holdsTable(holds, operator, refresh) {
+  const columns = [
+    column("Subject", (hold) => code(hold.subject)),
+    column("State", (hold) => badge(hold.state === "active" ? "hold" : "plain", words(hold.state))),
+    column("Reason", (hold) => hold.reason),
+    column("Placed", (hold) => [relative(hold.placed_at), ` by ${hold.placed_by}`]),
+    column("Ends", (hold) => moment(hold.ended_at ?? hold.expires_at) ?? "when lifted"),
+    operator &&
+      column(
+        "Action",
+        (hold) =>
+          hold.state === "active" &&
+          button("Lift", () => lift(hold, refresh), {
+            "aria-label": `Lift hold ${hold.id} on ${hold.subject}`,
+          }),
+      ),
+  ];
+  return table(columns, holds, "No hold matches.");
+}
+
+async function lift({ id, subject }, refresh) {
+  const { items } = await get("/v1/erasures", { subject, state: "held" });
+  const text = items.length
+    ? `A request to erase ${subject} is waiting. If this is its last hold, the erasure starts at once and cannot be undone.`
+    : `No request to erase ${subject} is waiting now. One that is made meanwhile starts when the last hold is lifted.`;
+  if (!(await confirmation({ title: `Lift the hold on ${subject}?`, text, verb: "Lift hold" })))
+    return;
+  const { started_erasure_id } = await post(`/v1/holds/${id}/lift`);
+  if (started_erasure_id) location.hash = `#/erasures/${started_erasure_id}`;
+  else await refresh();
+}

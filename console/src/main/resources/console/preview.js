@@ -1,0 +1,166 @@
+import { chunks, post } from "./api.js";
+import { h, update } from "./dom.js";
+import { count, number, some } from "./format.js";
+import { button } from "./forms.js";
+import { localList } from "./lists.js";
+import {
+  badge,
+  card,
+  code,
+  column,
+  muted,
+  notice,
+  numeric,
+  progress,
+  row,
+  stack,
+  table,
+  tile,
+} from "./widgets.js";
+
+const SUBJECTS_PER_CALL = 250;
+
+const WARNINGS = {
+  not_found: {
+    tone: "bad",
+    label: "Found nowhere",
+    advice: "No store has a row for this id. Check it for a typo.",
+  },
+  large: {
+    tone: "warn",
+    label: "Unusually large",
+    advice: "Check that this id is one person's, and not a shared account.",
+  },
+  uncounted: {
+    tone: "warn",
+    label: "Not fully counted",
+    advice: "A store gave no count, so there may be more rows.",
+  },
+  held: {
+    tone: "hold",
+    label: "Legal hold",
+    advice: "The request will be saved, and start when the last hold ends.",
+  },
+};
+
+const warningBadge = (name) => badge(WARNINGS[name].tone, WARNINGS[name].label);
+const withWarning = (previews, name) =>
+  previews.filter((preview) => preview.warnings.includes(name)).length;
+const totalRows = (previews) => previews.reduce((sum, preview) => sum + preview.rows, 0);
+
+/** What a confirmation should repeat. `subjects` includes those that have no preview. */
+export function warningsInWords(previews, subjects) {
+  const tallies = Object.entries(WARNINGS).map(([name, { label }]) => [
+    label,
+    withWarning(previews, name),
+  ]);
+  const found = [...tallies, ["Not previewed", subjects - previews.length]].filter(
+    ([, n]) => n > 0,
+  );
+  return [
+    `${count(totalRows(previews), "row")} counted.`,
+    ...found.map(([label, n]) => (subjects === 1 ? `${label}.` : `${label}: ${number(n)}.`)),
+  ].join(" ");
+}
+
+export function singlePreview({ stores, warnings, erased, rows }) {
+  const columns = [
+    column("Store", ([name]) => name),
+    column("Rows", ([, store]) =>
+      store.rows === null ? `unknown: ${store.error}` : number(store.rows),
+    ),
+  ];
+  return [
+    warnings.map((name) =>
+      notice(
+        WARNINGS[name].tone,
+        h("strong", null, WARNINGS[name].label),
+        `. ${WARNINGS[name].advice}`,
+      ),
+    ),
+    erased &&
+      notice(
+        "plain",
+        "An erasure of this subject has been acknowledged already. Asking again leads to it.",
+      ),
+    table(columns, Object.entries(stores)),
+    muted(`${count(rows, "row")} in all, replicas included.`),
+  ];
+}
+
+/** Previews a file's entries under a progress bar, until all are done or the operator skips the rest. */
+export async function countRows(entries, area, signal) {
+  const previews = [];
+  const meter = stack();
+  let skipped = false;
+  area.replaceChildren(
+    card("Counting rows", meter, row(button("Skip the rest of the count", () => (skipped = true)))),
+  );
+  for (const part of chunks(entries, SUBJECTS_PER_CALL)) {
+    if (skipped || signal.aborted) break;
+    update(
+      meter,
+      progress("Subjects counted", previews.length, entries.length),
+      muted(`${number(previews.length)} of ${number(entries.length)}`),
+    );
+    const { items } = await post("/v1/previews", {
+      subjects: part.map((entry) => entry.subject),
+    }).catch((error) => {
+      area.replaceChildren(
+        notice("bad", `The count failed, and nothing was erased. ${error.message}`),
+      );
+      throw error;
+    });
+    previews.push(
+      ...items.map(({ rows, warnings, erased, stores }) => ({
+        rows,
+        warnings,
+        erased,
+        where: where(stores),
+      })),
+    );
+  }
+  return previews;
+}
+
+function where(stores) {
+  const holding = Object.entries(stores).filter(([, store]) => store.rows !== 0);
+  return some(
+    holding.map(([name, store]) => `${name} ${store.rows === null ? "?" : number(store.rows)}`),
+    6,
+  );
+}
+
+/** Those with a warning come first, so that a long file cannot hide them. */
+export function batchPreview(entries, previews, controls) {
+  const lines = previews
+    .map((preview, i) => ({ ...entries[i], ...preview }))
+    .sort((a, b) => !a.warnings.length - !b.warnings.length);
+  const columns = [
+    column("Line", (p) => p.line),
+    column("Subject", (p) => code(p.subject)),
+    numeric("Rows", (p) => p.rows),
+    column("By store", (p) => p.where),
+    column("Check", (p) => [
+      p.warnings.map(warningBadge),
+      p.erased && badge("plain", "Requested before"),
+    ]),
+  ];
+  const tiles = Object.keys(WARNINGS)
+    .filter((name) => withWarning(previews, name))
+    .map((name) => tile(warningBadge(name), withWarning(previews, name)));
+  const unseen = entries.length - previews.length;
+  return [
+    h(
+      "div",
+      { class: "tiles" },
+      tile("Subjects", entries.length),
+      tile("Rows", totalRows(previews)),
+      tiles,
+    ),
+    unseen > 0 &&
+      notice("warn", `Not previewed, but erased with the rest: ${count(unseen, "subject")}.`),
+    controls,
+    localList(lines, (part) => table(columns, part)),
+  ];
+}

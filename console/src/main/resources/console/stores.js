@@ -1,0 +1,119 @@
+import { h, update } from "./dom.js";
+import { count, moment, number, relative } from "./format.js";
+import { peakOf, plot } from "./plot.js";
+import { storeControls } from "./store-controls.js";
+import {
+  badge,
+  card,
+  code,
+  column,
+  erasureLink,
+  heading,
+  muted,
+  numeric,
+  stack,
+  table,
+} from "./widgets.js";
+
+const ALERTS_SHOWN = 20;
+
+const ALERT_COLUMNS = [
+  column("Subject", (a) => erasureLink(a.erasure_id, code(a.subject))),
+  column("Node", (a) => a.node),
+  numeric("Attempts", (a) => a.attempts),
+  column("Last error", (a) => a.last_error),
+  column("Next retry", (a) => relative(a.retry_at)),
+];
+
+export function storesPage({ signal, operator, pulse }) {
+  const [alarms, plots, list] = [stack(), h("div", { class: "columns" }), stack()];
+  pulse.watch(signal, ({ stores, alerts }, samples) => {
+    const partial = samples.map((s) => [s.atMs, s.counts.partial]);
+    update(
+      alarms,
+      alerts.length > 0 &&
+        card(
+          `Sweeps that keep failing (${number(alerts.length)})`,
+          table(ALERT_COLUMNS, alerts.slice(0, ALERTS_SHOWN)),
+        ),
+    );
+    update(
+      plots,
+      plotCard("Partial erasures", partial),
+      plotCard("Completed per second", completions(samples)),
+    );
+    const columns = [
+      column("Store", (s) => [
+        h("strong", null, s.name),
+        muted(s.kind ?? "", ", ", count(s.nodes.length, "node")),
+      ]),
+      column("Health", health),
+      numeric("Backlog", (s) => s.backlog),
+      column("Trend", (s) => plot(`Backlog of ${s.name}`, backlogs(samples, s.name))),
+      column("Last receipt", lastReceipt),
+      column(
+        "Patrol covered",
+        (s) =>
+          relative(s.patrol.covered_since) ??
+          `${Math.round(s.patrol.covered * 100)}% of first pass`,
+      ),
+      operator && column("Sweeps", (s) => s.state !== "retired" && storeControls(s, pulse.refresh)),
+    ];
+    update(
+      list,
+      card(
+        null,
+        table(columns, stores),
+        muted(
+          "Backlog counts the fence log entries that a store's slowest node has yet to confirm.",
+        ),
+      ),
+    );
+  });
+  return stack(heading("Stores"), alarms, plots, list);
+}
+
+function health(store) {
+  if (store.state === "retired") return badge("plain", "Retired");
+  const quarantined = store.nodes.filter((node) => node.quarantined_since);
+  return [
+    quarantined.map((node) => badge("bad", `Quarantined: ${node.name}`)),
+    store.backlog > 0
+      ? badge("warn", "◐ Behind")
+      : quarantined.length === 0 && badge("good", "✓ No backlog"),
+    store.patrol.open_lapses > 0 && badge("bad", count(store.patrol.open_lapses, "lapse")),
+    store.paused && badge("hold", "Paused"),
+    store.rows_per_s && badge("plain", `${number(store.rows_per_s)} rows/s`),
+  ];
+}
+
+/** That of the node which has been quiet the longest. */
+function lastReceipt({ nodes }) {
+  return relative(nodes.map((node) => node.last_receipt_at ?? "").sort()[0]) ?? "none";
+}
+
+function backlogs(samples, name) {
+  return samples.map(({ atMs, stores }) => [
+    atMs,
+    stores.find((s) => s.name === name)?.backlog ?? 0,
+  ]);
+}
+
+function completions(samples) {
+  return samples.slice(1).map((now, i) => {
+    const perS =
+      ((now.counts.complete - samples[i].counts.complete) * 1000) /
+      Math.max(1, now.atMs - samples[i].atMs);
+    return [now.atMs, Math.max(0, Math.round(perS * 10) / 10)];
+  });
+}
+
+function plotCard(title, points) {
+  const caption = points.length
+    ? [
+        muted("Since ", moment(new Date(points[0][0]).toISOString())),
+        muted(`now ${number(points.at(-1)[1])}, peak ${number(peakOf(points))}`),
+      ]
+    : muted("Collecting samples…");
+  return card(title, plot(title, points), h("div", { class: "row spread" }, caption));
+}

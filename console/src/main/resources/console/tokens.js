@@ -1,0 +1,73 @@
+import { get, post } from "./api.js";
+import { h, update } from "./dom.js";
+import { relative, words } from "./format.js";
+import { button, confirmation, form, input, select, submit } from "./forms.js";
+import { live } from "./live.js";
+import { badge, card, code, column, heading, notice, stack, table } from "./widgets.js";
+
+const ROLES = [
+  ["auditor", "Auditor: reads"],
+  ["operator", "Operator: erases and controls"],
+  ["writer", "Writer: uses the stores"],
+];
+
+export function tokensPage({ signal, operator }) {
+  const list = card(null);
+  const secret = h("div", { role: "status" });
+  const columns = [
+    column("Name", (t) => h("strong", null, t.name)),
+    column("Role", (t) => words(t.role)),
+    column("Stores", (t) => t.role === "writer" && (t.stores.join(", ") || "all")),
+    column("Created", (t) =>
+      t.created_at ? [relative(t.created_at), ` by ${t.created_by}`] : "with the cluster",
+    ),
+    column("State", (t) =>
+      t.revoked_at ? badge("plain", `Revoked by ${t.revoked_by}`) : badge("good", "Active"),
+    ),
+    operator &&
+      column(
+        "Action",
+        (t) =>
+          !t.revoked_at &&
+          button("Revoke", () => revoke(t.name), { "aria-label": `Revoke ${t.name}` }),
+      ),
+  ];
+  const refresh = live({
+    signal,
+    pauseMs: 5000,
+    load: () => get("/v1/tokens"),
+    show: ({ items }) => update(list, table(columns, items)),
+  });
+
+  async function create({ name, role, stores }, fields) {
+    const { token } = await post("/v1/tokens", {
+      name,
+      role,
+      stores: stores.split(/[\s,]+/).filter(Boolean),
+    });
+    fields.reset();
+    update(
+      secret,
+      notice("good", `Copy the token of ${name} now; it is not shown again: `, code(token)),
+    );
+    await refresh();
+  }
+
+  async function revoke(name) {
+    const text = "It stops working on every node, and its name cannot be used again.";
+    if (!(await confirmation({ title: `Revoke ${name}?`, text, verb: "Revoke token" }))) return;
+    await post(`/v1/tokens/${name}/revoke`);
+    await refresh();
+  }
+
+  const fields = [
+    input("Name", "name", { required: true }),
+    select("Role", "role", ROLES),
+    input("A writer's stores (empty for all)", "stores"),
+  ];
+  return stack(
+    heading("Access"),
+    operator && card("Create a token", form("row", create, fields, submit("Create token")), secret),
+    list,
+  );
+}
