@@ -18,6 +18,8 @@
     <module>core</module>
     <module>proof</module>
     <module>http</module>
+    <module>intake</module>
+    <module>console</module>
     <module>client</module>
     <module>participant</module>
     <module>participant-contract</module>

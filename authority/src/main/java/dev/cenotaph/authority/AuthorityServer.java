@@ -22,6 +22,8 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.webhooks.Webhooks;
+import dev.cenotaph.console.ConsoleFiles;
+import dev.cenotaph.console.CsvRoutes;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
@@ -85,6 +87,8 @@ public final class AuthorityServer implements AutoCloseable {
             () -> authority.ready() && replication.audit().caughtUp(),
             api.andThen(proof)
                 .andThen(own(new Webhooks(node, authority.controls())))
+                .andThen(new ConsoleFiles())
+                .andThen(new CsvRoutes())
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
                 .andThen(new BackupRoute(config, replication))));
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))

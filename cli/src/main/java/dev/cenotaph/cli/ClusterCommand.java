@@ -87,6 +87,11 @@ public abstract class ClusterCommand implements Callable<Integer> {
     return json ? spec.commandLine().getErr() : spec.commandLine().getOut();
   }
 
+  /** Where progress goes, so that it never mixes with results. */
+  protected final PrintWriter progress() {
+    return spec.commandLine().getErr();
+  }
+
   /** Asks on the terminal, and ends the command unless the answer is yes. */
   protected final void confirm(String question) throws IOException {
     remarks().print(question + " [y/N] ");

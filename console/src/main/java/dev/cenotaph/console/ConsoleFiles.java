@@ -36,7 +36,9 @@ public final class ConsoleFiles implements Consumer<Routes> {
   private static void serve(Context context, String name) throws IOException {
     String type = TYPES.get(Files.getFileExtension(name));
     URL file =
-        name.matches("[a-z-]+\\.[a-z]+") ? ConsoleFiles.class.getResource("/console/" + name) : null;
+        name.matches("[a-z-]+\\.[a-z]+")
+            ? ConsoleFiles.class.getResource("/console/" + name)
+            : null;
     if (file == null || type == null) {
       throw new Problem(404, "The console has no such file");
     }

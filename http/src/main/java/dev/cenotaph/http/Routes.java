@@ -52,6 +52,11 @@ public final class Routes {
     add(HandlerType.DELETE, path, handler, roles);
   }
 
+  /** A GET that needs no token, for a page that holds no data. */
+  public void open(String path, Handler handler) {
+    routes.get(path, handler);
+  }
+
   /** Says how to answer when a handler, or its future, fails with an exception of this type. */
   public <E extends Exception> void explain(Class<E> type, Function<E, Problem> problem) {
     routes.exception(type, (e, context) -> Problems.answer(context, problem.apply(e)));

@@ -42,6 +42,7 @@ final class RegisteredStores {
       long backlog,
       @Nullable String lastReceiptAt,
       @Nullable String lastPurgeAt,
+      @Nullable String quarantinedSince,
       PatrolView patrol) {}
 
   RegisteredStores(Authority authority, StoreDirectory directory) {
@@ -109,6 +110,7 @@ final class RegisteredStores {
                         node.backlog(),
                         Calls.time(node.lastReceiptAtMs()),
                         Calls.time(node.custody().getLastPurgeAtMs()),
+                        Calls.time(node.custody().getRestoring().getNoticedAtMs()),
                         PatrolView.of(List.of(node.custody()))))
             .toList();
     long backlog = nodes.stream().mapToLong(NodeView::backlog).max().orElse(0);

@@ -153,7 +153,7 @@ public final class EraseCommand extends ClusterCommand {
     ProgressBar bar = new ProgressBar(progress(), "counted", subjects.size());
     List<RowCounts> counts = new ArrayList<>();
     for (List<String> part : Lists.partition(subjects, PREVIEWS_PER_CALL)) {
-      counts.addAll(api.previews(part));
+      counts.addAll(RowCounts.of(api, part));
       bar.advance(part.size());
     }
     return counts;

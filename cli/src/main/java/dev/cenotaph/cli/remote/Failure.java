@@ -19,7 +19,8 @@ public final class Failure extends RuntimeException {
     BAD_INPUT(2),
     PARTIAL(3),
     REFUSED(4),
-    UNAVAILABLE(5);
+    UNAVAILABLE(5),
+    HELD(6);
 
     public final int exitCode;
 

@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,11 @@ public record RowCounts(
         unknown,
         preview.path("erased").asBoolean(),
         preview.path("warnings").valueStream().map(JsonNode::asText).toList());
+  }
+
+  public static List<RowCounts> of(HttpApi api, List<String> subjects) throws IOException {
+    JsonNode page = api.post("/v1/previews", Map.of("subjects", subjects));
+    return page.path("items").valueStream().map(RowCounts::of).toList();
   }
 
   /** The totals of a batch, and a line for each kind of warning in it. */
