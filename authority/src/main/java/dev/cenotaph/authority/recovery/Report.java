@@ -18,8 +18,8 @@ public record Report(
     long fencesRecovered,
     @Nullable Long backupTakenAtMs) {
   public String summary() {
-    return "Fences kept from %s: %d. Recovered from other copies, with no requester: %d.%n%s"
-        .formatted(stateFrom, fencesKept, fencesRecovered, gap());
+    return "Fences kept from %s: %d. Recovered from other copies, with no requester: %d.%n%s%n%s"
+        .formatted(stateFrom, fencesKept, fencesRecovered, gap(), controls());
   }
 
   Action toAction(AuthorityRecovery.Order order) {
@@ -33,7 +33,14 @@ public record Report(
             "backup_taken_at", backupTakenAtMs == null ? "" : Instant.ofEpochMilli(backupTakenAtMs))
         .with("lost", String.join(",", order.lost()))
         .with("overruled", String.join(",", order.overruled()))
-        .with("gap", gap());
+        .with("gap", gap())
+        .with("controls", controls());
+  }
+
+  private String controls() {
+    return ("Stores keep no copy of legal holds. Any hold, held request, cancellation, pause or new token"
+            + " that %s did not have is lost: check the holds before you erase anyone.")
+        .formatted(stateFrom);
   }
 
   private String gap() {

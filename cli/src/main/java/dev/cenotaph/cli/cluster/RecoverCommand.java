@@ -4,9 +4,9 @@ import dev.cenotaph.authority.recovery.AuthorityRecovery;
 import dev.cenotaph.authority.recovery.RecoveryRefusedException;
 import dev.cenotaph.authority.recovery.Report;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.http.SavedRoll;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.protocol.config.Grant;
-import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
 import java.io.IOException;
@@ -66,7 +66,7 @@ public class RecoverCommand extends NodeCommand {
 
   /** The name for the audit log. No node that could check the token is serving. */
   private String operator(NodeConfig config) {
-    return new Grants(config.grants())
+    return SavedRoll.load(config)
         .authenticate("Bearer " + token(clusterFile()))
         .filter(grant -> grant.role() == Role.OPERATOR)
         .map(Grant::name)
