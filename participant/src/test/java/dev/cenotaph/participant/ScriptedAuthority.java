@@ -39,6 +39,7 @@ final class ScriptedAuthority implements AuthorityLink {
   boolean auditDown;
   Positions confirmed = Positions.NONE;
   long incarnation;
+  long reported;
   private long era;
   private long recoveredAt;
   private ObjIntConsumer<BarrierReply> listener;
@@ -74,6 +75,7 @@ final class ScriptedAuthority implements AuthorityLink {
 
   @Override
   public void barrier(int member, BarrierRequest request) {
+    reported = request.getPosition() - request.getLease().getUninstalled();
     long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());
     BarrierReply reply =
         BarrierReply.newBuilder()

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 public final class TestServer implements AutoCloseable {
   static final String ABSENT = "PostgreSQL is not installed (apt-get install postgresql)";
 
-  private static final Path VERSIONS = Path.of(System.getProperty("postgres.versions", "/usr/lib/postgresql"));
+  private static final Path VERSIONS =
+      Path.of(System.getProperty("postgres.versions", "/usr/lib/postgresql"));
   private static final boolean ROOT = System.getProperty("user.name").equals("root");
   private static final int FIRST_PORT = 21_700;
   private static final int PORTS = 300;

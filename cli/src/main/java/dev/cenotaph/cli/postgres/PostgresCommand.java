@@ -1,0 +1,98 @@
+package dev.cenotaph.cli.postgres;
+
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.http.NodeProcess;
+import dev.cenotaph.postgres.Attachment;
+import dev.cenotaph.postgres.Doctor;
+import dev.cenotaph.postgres.PostgresConfig;
+import dev.cenotaph.postgres.PostgresStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code cenotaph postgres}. */
+@Command(
+    name = "postgres",
+    description = "Make a PostgreSQL database a store.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "%nFILE lists the tables and their subject columns:",
+      "  {\"url\": \"jdbc:postgresql://db/bank?user=postgres\",",
+      "   \"tables\": [{\"name\": \"public.payments\", \"subject\": \"customer_id\"}]}",
+      "%nExamples:",
+      "  cenotaph postgres plan bank.json",
+      "  cenotaph postgres attach bank.json",
+      "  cenotaph postgres agent bank.json run/nodes/bank-0/node.json"
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the field.
+public final class PostgresCommand {
+  @Spec CommandSpec spec;
+
+  @Command(description = "Print the SQL that attach would run. Changes nothing.")
+  void plan(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+    out().println(new Attachment(PostgresConfig.read(file)).plan());
+  }
+
+  @Command(
+      description = "Fence the tables, or repair their fence. They need the agent from then on.")
+  void attach(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+    PostgresConfig config = PostgresConfig.read(file);
+    new Attachment(config).attach();
+    out().println("Attached. The tables are closed while no agent runs.");
+    if (report(config).stream().anyMatch(Doctor.Finding::broken)) {
+      throw new Failure(Failure.Kind.FAILED, "No erasure completes until the fence is whole.");
+    }
+  }
+
+  @Command(description = "Name whatever weakens the promise. Exits 1 if there is anything.")
+  int doctor(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+    boolean healthy = report(PostgresConfig.read(file)).isEmpty();
+    if (healthy) {
+      out().println("The fence is whole.");
+    }
+    return healthy ? 0 : Failure.Kind.FAILED.exitCode;
+  }
+
+  @Command(description = "Remove the fence and the generation column.")
+  void detach(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(names = "--force", description = "Even while it serves or has unshipped refusals.")
+          boolean force)
+      throws IOException {
+    Attachment attachment = new Attachment(PostgresConfig.read(file));
+    List<String> objections = attachment.objectionsToDetaching();
+    if (!force && !objections.isEmpty()) {
+      throw new Failure(
+          Failure.Kind.REFUSED,
+          "Not detached: " + String.join(", and ", objections) + ". --force goes ahead anyway.");
+    }
+    attachment.detach();
+    out().println("Detached. New erasures stay partial until the store is retired.");
+  }
+
+  @Command(description = "Run the database's agent, until it is stopped.")
+  void agent(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Parameters(paramLabel = "NODE_JSON", description = "Of an external store.") String node) {
+    PostgresConfig config = PostgresConfig.read(file);
+    NodeProcess.run(new String[] {node}, started -> PostgresStore.startAgent(started, config));
+  }
+
+  private List<Doctor.Finding> report(PostgresConfig config) throws IOException {
+    List<Doctor.Finding> findings = new Doctor(config).examine();
+    for (Doctor.Finding finding : findings) {
+      out().println((finding.broken() ? "broken: " : "warning: ") + finding.text());
+    }
+    return findings;
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.cenotaph.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MirrorTest {
+  @TempDir Path folder;
+  private final ManualLoop loop = new ManualLoop();
+  private final Database database = new Database();
+  private ScriptedAuthority authority;
+
+  @BeforeEach
+  void startAuthority() {
+    authority = new ScriptedAuthority(new FenceLog(new FolderDisk(folder.resolve("a")), "test"));
+  }
+
+  @Test
+  void nothingRunsAheadOfTheInstalledFences() {
+    start();
+    assertThat(database.leased()).isTrue();
+
+    database.installFails = true;
+    authority.fence("ann");
+    loop.pass(Duration.ofSeconds(7));
+
+    assertThat(authority.reported).isZero();
+    assertThat(database.leased()).isFalse();
+    assertThat(database.sweeps).isZero();
+
+    database.installFails = false;
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(authority.reported).isEqualTo(1);
+    assertThat(database.leased()).isTrue();
+    assertThat(authority.confirmed).isEqualTo(Positions.of(1));
+  }
+
+  @Test
+  void aQuarantinedEngineLosesItsLeaseUntilItIsSwept() {
+    authority.confirmed = Positions.of(authority.fence("ann"));
+    database.leaseEndsAt = loop.nanos() + Duration.ofMinutes(1).toNanos();
+    database.rows = 1;
+    start();
+    assertThat(database.leased()).isFalse();
+
+    database.rows = 0;
+    loop.pass(Duration.ofSeconds(5));
+    assertThat(database.leased()).isTrue();
+  }
+
+  @Test
+  void anEngineWithOtherFencesGetsNoLease() {
+    authority.fence("ann");
+    database.head = LogHead.newBuilder().setPosition(1).build();
+    start();
+
+    assertThat(database.leased()).isFalse();
+    assertThat(authority.confirmed).isEqualTo(Positions.NONE);
+  }
+
+  private void start() {
+    Environment env =
+        new Environment(
+            name -> loop,
+            loop,
+            new FolderDisk(folder.resolve("fences")),
+            new FolderDisk(folder.resolve("spool")),
+            authority,
+            new Random(1),
+            new SimpleMeterRegistry());
+    StoreSpec store =
+        new StoreSpec("sql", StoreKind.EXTERNAL, 1, null).with(new Lease(5, Lease.Use.ALWAYS));
+    Verifier verifier = targets -> new long[] {database.rows};
+    Participant.start(new Identity("test", store, 0), Settings.DEFAULT, env, database, verifier)
+        .open();
+    loop.pass(Duration.ofSeconds(1));
+  }
+
+  private final class Database implements MirroredEngine {
+    LogHead head = LogHead.getDefaultInstance();
+    long leaseEndsAt = loop.nanos();
+    boolean installFails;
+    long rows;
+    int sweeps;
+
+    boolean leased() {
+      return leaseEndsAt - loop.nanos() > 0;
+    }
+
+    @Override
+    public LogHead installed() {
+      return head;
+    }
+
+    @Override
+    public void install(List<Fence> fences, LogHead through) throws IOException {
+      if (installFails) {
+        throw new IOException("disk full");
+      }
+      head = through;
+    }
+
+    @Override
+    public void grant(Supplier<Duration> left) {
+      leaseEndsAt = loop.nanos() + left.get().toNanos();
+    }
+
+    @Override
+    public void revoke() {
+      leaseEndsAt = loop.nanos();
+    }
+
+    @Override
+    public long[] sweep(List<Target> targets, int limit) {
+      sweeps++;
+      return new long[targets.size()];
+    }
+
+    @Override
+    public void commit(Positions progress) {}
+
+    @Override
+    public Positions progress() {
+      return Positions.NONE;
+    }
+  }
+}
