@@ -26,6 +26,14 @@ public final class Ports {
   private static final int SEARCH_TO = 20_000;
   private static final int SEARCH_TRIES = 100;
 
+  /**
+   * A stopped node's ports look free. So JVMs that lay out clusters side by side each set this
+   * property to a number of their own, and search only that share of the range.
+   */
+  private static final String LANE_PROPERTY = "cenotaph.portLane";
+
+  private static final int LANE_PORTS = 500;
+
   private Ports() {}
 
   public static int needed(Topology topology) {
@@ -34,8 +42,11 @@ public final class Ports {
 
   /** A base port from which all that the topology needs are free just now. */
   public static int findFree(Topology topology) throws IOException {
+    Integer lane = Integer.getInteger(LANE_PROPERTY);
+    int from = SEARCH_FROM + (lane == null ? 0 : lane * LANE_PORTS % (SEARCH_TO - SEARCH_FROM));
+    int to = lane == null ? SEARCH_TO : from + LANE_PORTS;
     return ThreadLocalRandom.current()
-        .ints(SEARCH_TRIES, SEARCH_FROM, SEARCH_TO)
+        .ints(SEARCH_TRIES, from, to - needed(topology))
         .filter(base -> firstTaken(base, needed(topology)).isEmpty())
         .findFirst()
         .orElseThrow(
