@@ -7,7 +7,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
+import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.rpc.FenceCopyService;
@@ -19,7 +21,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,17 @@ import org.slf4j.LoggerFactory;
  * <pre>{@code NodeProcess.run(args, node -> Agent.start(node, MyStore::open));}</pre>
  */
 public final class Agent {
+  /** The present incarnation's gate, and the loop on which its engine is called. */
+  public record Access(Gate gate, Executor engineLoop) {}
+
+  /** The HTTP routes of a store whose clients come through this process. */
+  public interface Front {
+    /**
+     * Ask {@code access} for each request. It throws {@link GateClosedException} if there is none.
+     */
+    void addTo(Routes routes, Supplier<Access> access);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration AFTER_LOSS = Duration.ofSeconds(1);
@@ -48,6 +63,12 @@ public final class Agent {
 
   /** Starts listening at once, and connects to the store in the background. */
   public static Closeable start(Node node, ExternalStore.Opener opener) throws IOException {
+    return start(node, opener, (routes, access) -> {});
+  }
+
+  /** The same, with routes of the store's own. */
+  public static Closeable start(Node node, ExternalStore.Opener opener, Front front)
+      throws IOException {
     NodeConfig config = node.config();
     String store = config.self().store();
     checkArgument(
@@ -66,7 +87,14 @@ public final class Agent {
                   new AgentService(reads),
                   new FenceCopyService(config.cluster(), agent.newest::get)));
       closer.register(rpc::shutdownNow);
-      HttpServer http = HttpServer.start(node, agent::serving, new AgentRoutes(reads)::addTo);
+      HttpServer http =
+          HttpServer.start(
+              node,
+              agent::serving,
+              routes -> {
+                new AgentRoutes(reads).addTo(routes);
+                front.addTo(routes, () -> agent.current().access());
+              });
       closer.register(http::close);
       Thread keeper = new Thread(agent::keepRunning, "agent");
       keeper.start();

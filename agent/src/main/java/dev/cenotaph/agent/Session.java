@@ -29,6 +29,7 @@ final class Session implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private final Closer parts = Closer.create();
+  private final ThreadLoop engineLoop = new ThreadLoop("engine");
   private final ExternalStore store;
   private final Participant participant;
 
@@ -36,7 +37,6 @@ final class Session implements Closeable {
   Session(Node node, ExternalStore store) {
     this.store = store;
     NodeConfig.Folders folders = requireNonNull(node.config().folders());
-    ThreadLoop engineLoop = new ThreadLoop("engine");
     parts.register(engineLoop::close);
     LiveParticipant live =
         new LiveParticipant(
@@ -61,6 +61,10 @@ final class Session implements Closeable {
 
   Participant participant() {
     return participant;
+  }
+
+  Agent.Access access() {
+    return new Agent.Access(participant.gate(), engineLoop);
   }
 
   boolean serving() {

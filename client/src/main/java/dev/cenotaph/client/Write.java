@@ -28,7 +28,7 @@ public record Write(String subject, long generation, String key, ByteString valu
   }
 
   /** Why no store could take this write, or null. */
-  @Nullable String flaw(int maxValueBytes) {
+  public @Nullable String flaw(int maxValueBytes) {
     String subjectFlaw = Ids.flaw(subject);
     if (subjectFlaw != null) {
       return "A subject id " + subjectFlaw;

@@ -1,0 +1,169 @@
+package dev.cenotaph.redis;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.client.Outcome;
+import dev.cenotaph.client.RefusalEvent;
+import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.client.Write;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToLongFunction;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.exceptions.JedisException;
+
+/**
+ * How an app reads and writes a fenced Redis or Valkey. The server judges each call as it runs it,
+ * so one that is delayed for any time still meets the newest fence. Thread-safe; every call blocks.
+ */
+public final class RedisCache {
+  /** A value, and the generation that anything derived from it must carry. */
+  public record Entry(long generation, ByteString value) {}
+
+  private static final Duration AUDIT_PATIENCE = Duration.ofSeconds(3);
+  private static final long AUDIT_POLL_MS = 10;
+  private static final String CLOSED = "The cache cannot verify its fences, so it is closed";
+  private static final Outcome UNRECORDED =
+      new Outcome.Unreachable("Nothing was written, and the refusal is not yet on record");
+
+  private final UnifiedJedis redis;
+  private final KeyPattern pattern;
+  private final ToLongFunction<String> leastPosition;
+
+  /** Relies on the store's lease. The caller keeps and closes {@code redis}. */
+  public RedisCache(UnifiedJedis redis, KeyPattern pattern) {
+    this(redis, pattern, subject -> 0);
+  }
+
+  private RedisCache(UnifiedJedis redis, KeyPattern pattern, ToLongFunction<String> leastPosition) {
+    this.redis = redis;
+    this.pattern = pattern;
+    this.leastPosition = leastPosition;
+  }
+
+  /** The same cache, with a quorum barrier before each call, so that it relies on no clock. */
+  public RedisCache withBarrier(StoreClient store) {
+    return new RedisCache(redis, pattern, subject -> store.catchUp(subject).join());
+  }
+
+  /**
+   * Empty unless the library stored the row under the subject's live generation.
+   *
+   * @throws IOException if the cache is closed or out of reach. Read the source of truth instead.
+   */
+  public Optional<Entry> get(String subject, String key) throws IOException {
+    List<String> name = List.of(pattern.name(Ids.subject(subject), Ids.key(key)));
+    try {
+      String position = Long.toString(leastPosition.applyAsLong(subject));
+      List<String> answer =
+          Script.READ.run(redis, name, List.of("get", pattern.toString(), position, subject));
+      return switch (answer.get(0)) {
+        case "HIT" ->
+            Optional.of(
+                new Entry(
+                    Long.parseLong(answer.get(1)), ByteString.copyFrom(answer.get(2), ISO_8859_1)));
+        case "MISS" -> Optional.empty();
+        default -> throw new IOException(CLOSED);
+      };
+    } catch (JedisException | CompletionException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Puts or deletes a row. An accepted write is only as durable as the server's settings make it. A
+   * refusal is returned once its audit event is on the agent's disk; until then, and while the
+   * cache is closed, the outcome is {@link Outcome.Unreachable}.
+   *
+   * @param timeToLive zero for a row that does not expire
+   */
+  public Outcome write(Write write, Duration timeToLive) throws InterruptedException {
+    checkArgument(
+        timeToLive.isZero() || (timeToLive.toDays() <= 36_500 && timeToLive.toMillis() > 0),
+        "A time to live is zero, or from 1 ms to 100 years");
+    String flaw = write.flaw(Limits.VALUE_BYTES);
+    if (flaw != null) {
+      return new Outcome.Invalid(flaw);
+    }
+    List<String> answer;
+    try {
+      answer = send(write, timeToLive);
+    } catch (CompletionException e) {
+      return new Outcome.Unreachable("Cannot pass the barrier: " + e.getMessage());
+    } catch (JedisDataException e) {
+      String error = String.valueOf(e.getMessage());
+      return error.matches("(?s)(CENOTAPH|NOPERM|NOAUTH|WRONGPASS) .*")
+          ? new Outcome.Invalid(error)
+          : new Outcome.Overloaded(error);
+    } catch (JedisException e) {
+      return new Outcome.Unknown(e.toString());
+    }
+    return switch (answer.get(0)) {
+      case "ACCEPTED" -> new Outcome.Accepted();
+      case "FULL" -> new Outcome.Overloaded("Too many refusals wait for the agent");
+      case "UNVERIFIED" -> new Outcome.Unreachable(CLOSED);
+      default -> refusal(write, answer);
+    };
+  }
+
+  private List<String> send(Write write, Duration timeToLive) {
+    return Script.WRITE.run(
+        redis,
+        List.of(pattern.name(write.subject(), write.key())),
+        List.of(
+            write.delete() ? "delete" : "put",
+            pattern.toString(),
+            Long.toString(leastPosition.applyAsLong(write.subject())),
+            write.subject(),
+            Long.toString(write.generation()),
+            Long.toString(ThreadLocalRandom.current().nextLong()),
+            Long.toString(timeToLive.toMillis()),
+            write.value().toString(ISO_8859_1)));
+  }
+
+  private Outcome refusal(Write write, List<String> answer) throws InterruptedException {
+    RefusalEvent event =
+        new RefusalEvent(
+            answer.get(4),
+            Long.parseLong(answer.get(2)),
+            Long.parseLong(answer.get(3)),
+            Reason.valueOf(answer.get(0)),
+            Long.parseLong(answer.get(1)),
+            write.generation(),
+            true);
+    try {
+      if (!awaitShipped(event)) {
+        return UNRECORDED;
+      }
+    } catch (JedisException e) {
+      return UNRECORDED;
+    }
+    return event.reason() == Reason.ERASED ? new Outcome.Erased(event) : new Outcome.Stale(event);
+  }
+
+  /** Polls, because blocked commands would take the pool away from other subjects' writes. */
+  private boolean awaitShipped(RefusalEvent event) throws InterruptedException {
+    long began = System.nanoTime();
+    while (System.nanoTime() - began < AUDIT_PATIENCE.toNanos()) {
+      Thread.sleep(AUDIT_POLL_MS);
+      List<String> queue = redis.hmget(Script.REFUSALS, "boot", "shipped");
+      if (!Long.toString(event.bootId()).equals(queue.get(0))) {
+        return false;
+      }
+      if (queue.get(1) != null && Long.parseLong(queue.get(1)) >= event.sequence()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.cenotaph.redis;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.protocol.Json;
+import java.net.URI;
+import java.nio.file.Path;
+import redis.clients.jedis.RedisClient;
+
+/**
+ * A team's description of its cache.
+ *
+ * @param url straight to the primary, with the database's number if that is not 0
+ * @param pattern a {@link KeyPattern}
+ */
+public record RedisConfig(String url, String pattern) {
+  public RedisConfig {
+    checkArgument(
+        url != null && url.matches("rediss?://([\\w.~%:-]*@)?[\\w.-]+:\\d{1,5}(/\\d{1,4})?"),
+        "url must be like redis://HOST:6379 or rediss://USER:PASSWORD@HOST:6379/0");
+    checkArgument(pattern != null, "pattern is missing");
+    pattern = new KeyPattern(pattern).toString();
+  }
+
+  public static RedisConfig read(Path file) {
+    return Json.read(file, RedisConfig.class);
+  }
+
+  public KeyPattern keys() {
+    return new KeyPattern(pattern);
+  }
+
+  /** A pool of connections, which the caller closes. */
+  public RedisClient connect() {
+    return RedisClient.create(URI.create(url));
+  }
+
+  /** Leaves out the URL, which may hold a password. */
+  @Override
+  public String toString() {
+    return "RedisConfig[" + pattern + "]";
+  }
+}

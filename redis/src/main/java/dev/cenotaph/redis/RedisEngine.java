@@ -1,0 +1,85 @@
+package dev.cenotaph.redis;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.MirroredEngine;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The server judges and stores a write in one step, so a sweep has no writers to wait for. */
+final class RedisEngine implements MirroredEngine {
+  private final Server server;
+  private final Sweeper sweeper;
+  private volatile Positions progress;
+
+  RedisEngine(Server server, KeyPattern pattern) throws IOException {
+    this.server = server;
+    sweeper = new Sweeper(server, pattern);
+    progress = server.positions("progress");
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    return sweeper.sweep(targets, limit);
+  }
+
+  /**
+   * A snapshot or an append-only file that has this also has the sweeps before it. If a crash loses
+   * it, the next incarnation is quarantined, as after a restore.
+   */
+  @Override
+  public void commit(Positions saved) throws IOException {
+    server.save("progress", saved);
+    progress = saved;
+  }
+
+  @Override
+  public Positions progress() {
+    return progress;
+  }
+
+  @Override
+  public LogHead installed() throws IOException {
+    List<String> head = server.step("read", "position", "hash");
+    return LogHead.newBuilder()
+        .setPosition(Long.parseLong(head.get(0)))
+        .setHash(ByteString.copyFrom(head.get(1), ISO_8859_1))
+        .build();
+  }
+
+  @Override
+  public void install(List<Fence> fences, LogHead through) throws IOException {
+    for (List<Fence> part : Lists.partition(fences, Server.STEP_KEYS)) {
+      List<String> pairs = new ArrayList<>();
+      for (Fence fence : part) {
+        pairs.add(fence.getSubject());
+        pairs.add(Long.toString(fence.getGeneration()));
+      }
+      server.step("fence", List.of(), pairs);
+    }
+    server.step(
+        "reached", Long.toString(through.getPosition()), through.getHash().toString(ISO_8859_1));
+  }
+
+  /** The lease has a start too, so that a clock that is set back before it ends it. */
+  @Override
+  public void grant(Supplier<Duration> left) throws IOException {
+    String nowMs = server.step("now").get(0);
+    long tillMs = Long.parseLong(nowMs) + left.get().toMillis();
+    server.step("save", "lease_from", nowMs, "lease_till", Long.toString(tillMs));
+  }
+
+  @Override
+  public void revoke() throws IOException {
+    server.step("revoke");
+  }
+}

@@ -1,0 +1,150 @@
+package dev.cenotaph.redis;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.agent.Agent;
+import dev.cenotaph.agent.ExternalStore;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.MirroredEngine;
+import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A Redis or Valkey database, as its agent sees it. */
+public final class RedisStore implements ExternalStore {
+  private final Server server;
+  private final KeyPattern pattern;
+  private final RedisEngine engine;
+  private final KeyScan scan;
+
+  private RedisStore(Server server, KeyPattern pattern, String runId) throws IOException {
+    this.server = server;
+    this.pattern = pattern;
+    engine = new RedisEngine(server, pattern);
+    scan = new KeyScan(server, pattern, runId);
+  }
+
+  /** Starts a node's agent for the database. */
+  public static Closeable startAgent(Node node, RedisConfig config) throws IOException {
+    checkArgument(node.config().self().store() != null, "That is an authority node's node.json");
+    Identity self = Identity.of(node.config());
+    checkArgument(
+        self.store().shards() == 1,
+        "A Redis store has one shard; list each server as a store of its own");
+    return Agent.start(node, () -> open(config, self.node(), self.clusterId()));
+  }
+
+  static RedisStore open(RedisConfig config, String node, String cluster) throws IOException {
+    Server server = new Server(config.connect());
+    try {
+      String runId = server.step("open", node, cluster, config.pattern()).get(0);
+      return new RedisStore(server, config.keys(), runId);
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public MirroredEngine engine() {
+    return engine;
+  }
+
+  @Override
+  public Verifier verifier() {
+    return scan;
+  }
+
+  @Override
+  public Custody custody() {
+    return new Custody(scan, new FileRewrite(server), new NotedBackups(server));
+  }
+
+  @Override
+  public void check() throws IOException {
+    server.step("now");
+  }
+
+  /** A page ends where a SCAN does, so it may pass the limit by a few rows. */
+  @Override
+  public RowPage list(String subject, String cursor, int limit) throws IOException {
+    checkArgument(cursor.matches("\\d{0,18}"), "The cursor is malformed");
+    RowPage.Builder rows = RowPage.newBuilder();
+    String at = cursor.isEmpty() ? Server.START : cursor;
+    long bytes = 0;
+    do {
+      Server.Page page = server.scan(at, pattern.only(subject), limit - rows.getRowsCount());
+      for (String name : page.names()) {
+        for (Row row : get(subject, pattern.keyOf(name)).stream().toList()) {
+          bytes += row.getSize();
+          rows.addRows(bytes > Limits.VALUE_BYTES ? row.toBuilder().clearValue().build() : row);
+        }
+      }
+      at = page.next();
+    } while (!at.equals(Server.START) && rows.getRowsCount() <= limit / 2);
+    return rows.setNext(at.equals(Server.START) ? "" : at).build();
+  }
+
+  @Override
+  public Optional<Row> get(String subject, String key) throws IOException {
+    List<String> found = server.step("value", List.of(pattern.name(subject, key)), List.of());
+    return found.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            Row.newBuilder()
+                .setSubject(subject)
+                .setKey(key)
+                .setGeneration(Long.parseLong(found.get(0)))
+                .setValue(ByteString.copyFrom(found.get(1), ISO_8859_1))
+                .setSize(found.get(1).length())
+                .build());
+  }
+
+  @Override
+  public List<RefusalBatch> refusals() throws IOException {
+    List<RefusalBatch.Builder> batches = new ArrayList<>();
+    for (String line : server.step("refusals", Integer.toString(Server.STEP_KEYS))) {
+      List<String> event = Splitter.on(' ').limit(7).splitToList(line);
+      long bootId = Long.parseLong(event.get(0));
+      if (batches.isEmpty() || batches.get(batches.size() - 1).getBootId() != bootId) {
+        batches.add(RefusalBatch.newBuilder().setBootId(bootId));
+      }
+      batches
+          .get(batches.size() - 1)
+          .addRefusals(
+              Refusal.newBuilder()
+                  .setSequence(Long.parseLong(event.get(1)))
+                  .setReason(Reason.valueOf(event.get(2)))
+                  .setExpectedGeneration(Long.parseLong(event.get(3)))
+                  .setObservedGeneration(Long.parseLong(event.get(4)))
+                  .setAtMs(Long.parseLong(event.get(5)))
+                  .setSubject(event.get(6)));
+    }
+    return batches.stream().map(RefusalBatch.Builder::build).toList();
+  }
+
+  @Override
+  public void forget(RefusalBatch shipped) throws IOException {
+    long last = shipped.getRefusals(shipped.getRefusalsCount() - 1).getSequence();
+    server.step("forget", Long.toString(shipped.getBootId()), Long.toString(last));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.cenotaph.redis;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisNoScriptException;
+
+/** A Lua script. Keys, arguments and answers are bytes, held one to a character (ISO 8859-1). */
+final class Script {
+  static final String OWN_PREFIX = "cenotaph:";
+  static final String FENCES = OWN_PREFIX + "fences";
+  static final String REFUSALS = OWN_PREFIX + "refusals";
+
+  /** A full server refuses this one whole, so a write is never half done. */
+  static final Script WRITE = new Script("app.lua", "no-cluster");
+
+  static final Script READ = new Script("app.lua", "no-cluster,no-writes");
+
+  /** A full server must still take fences and be swept. */
+  static final Script AGENT = new Script("agent.lua", "no-cluster,allow-oom");
+
+  private final byte[] source;
+  private final byte[] name;
+
+  @SuppressWarnings("deprecation") // Redis names a script by its SHA-1.
+  private Script(String file, String flags) {
+    source = ("#!lua flags=" + flags + "\n" + text("common.lua") + text(file)).getBytes(UTF_8);
+    name = Hashing.sha1().hashBytes(source).toString().getBytes(UTF_8);
+  }
+
+  /** A nil in the answer becomes the empty string. */
+  List<String> run(UnifiedJedis redis, List<String> keys, List<String> args) {
+    List<byte[]> allKeys = bytes(Stream.concat(Stream.of(FENCES, REFUSALS), keys.stream()));
+    List<byte[]> allArgs = bytes(args.stream());
+    Object answer;
+    try {
+      answer = redis.evalsha(name, allKeys, allArgs);
+    } catch (JedisNoScriptException e) {
+      answer = redis.eval(source, allKeys, allArgs);
+    }
+    return ((List<?>) answer)
+        .stream().map(item -> item == null ? "" : new String((byte[]) item, ISO_8859_1)).toList();
+  }
+
+  private static List<byte[]> bytes(Stream<String> texts) {
+    return texts.map(text -> text.getBytes(ISO_8859_1)).toList();
+  }
+
+  private static String text(String file) {
+    try {
+      return Resources.toString(Resources.getResource(Script.class, file), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

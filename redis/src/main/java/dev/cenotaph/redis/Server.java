@@ -1,0 +1,95 @@
+package dev.cenotaph.redis;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.PositionSet;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisException;
+
+/**
+ * One incarnation's hold on the server. Thread-safe.
+ *
+ * <p>A script cannot be undone, so the server itself makes the rewind check, before each step. That
+ * also makes it safe for the pool to reconnect.
+ */
+final class Server implements Closeable {
+  /** Where a SCAN begins and ends. */
+  static final String START = "0";
+
+  /** Keys that one step looks at. It keeps each step to a few milliseconds. */
+  static final int STEP_KEYS = 500;
+
+  record Page(List<String> names, String next) {
+    boolean last() {
+      return next.equals(START);
+    }
+  }
+
+  private final UnifiedJedis redis;
+  private final String owner = UUID.randomUUID().toString();
+  private final AtomicLong serial = new AtomicLong();
+
+  Server(UnifiedJedis redis) {
+    this.redis = redis;
+  }
+
+  List<String> step(String verb, String... args) throws IOException {
+    return step(verb, List.of(), List.of(args));
+  }
+
+  /** Runs a step of agent.lua. */
+  List<String> step(String verb, List<String> keys, List<String> args) throws IOException {
+    List<String> all = new ArrayList<>(List.of(verb, owner, Long.toString(serial.get())));
+    all.addAll(args);
+    List<String> answer = unguarded(pool -> Script.AGENT.run(pool, keys, all));
+    serial.accumulateAndGet(Long.parseLong(answer.get(answer.size() - 1)), Math::max);
+    return answer.subList(0, answer.size() - 1);
+  }
+
+  <T> T unguarded(Function<UnifiedJedis, T> command) throws IOException {
+    try {
+      return command.apply(redis);
+    } catch (JedisException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  Page scan(String cursor, String glob, int keys) throws IOException {
+    List<String> answer = step("scan", cursor, glob, Integer.toString(Math.min(keys, STEP_KEYS)));
+    return new Page(answer.subList(1, answer.size()), answer.get(0));
+  }
+
+  /** Each key's generation, or 0 if it has gone. */
+  long[] generations(List<String> names) throws IOException {
+    return names.isEmpty()
+        ? new long[0]
+        : step("generations", names, List.of()).stream()
+            .mapToLong(found -> found.isEmpty() ? 0 : Long.parseLong(found))
+            .toArray();
+  }
+
+  Positions positions(String field) throws IOException {
+    return decode(step("read", field).get(0));
+  }
+
+  void save(String field, Positions positions) throws IOException {
+    step("save", field, positions.toMessage().toByteString().toString(ISO_8859_1));
+  }
+
+  static Positions decode(String stored) throws IOException {
+    return Positions.from(PositionSet.parseFrom(stored.getBytes(ISO_8859_1)));
+  }
+
+  @Override
+  public void close() {
+    redis.close();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.cenotaph.redis;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cenotaph.participant.Target;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Finds rows by SCAN, because an index could be evicted without them. Engine loop only. */
+final class Sweeper {
+  /** A key to remove, if its generation is within its target. */
+  record Doomed(String name, Target target) {}
+
+  private final Server server;
+  private final KeyPattern pattern;
+
+  /** Where the last sweep stopped short, so that a large subject costs two passes and not many. */
+  private String cursor = Server.START;
+
+  Sweeper(Server server, KeyPattern pattern) {
+    this.server = server;
+    this.pattern = pattern;
+  }
+
+  long[] sweep(List<Target> targets, int limit) throws IOException {
+    // Of a subject's targets, the one that reaches furthest stands for all.
+    Map<String, Integer> wanted = new HashMap<>();
+    IntStream.range(0, targets.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(i -> targets.get(i).throughGeneration()))
+        .forEach(i -> wanted.put(targets.get(i).subject(), i));
+    String glob = wanted.size() == 1 ? pattern.only(targets.get(0).subject()) : pattern.everyone();
+    long[] removed = new long[targets.size()];
+    // Only a pass from the start can show that nothing is left.
+    for (int ends = cursor.equals(Server.START) ? 1 : 2; ends > 0 && !wanted.isEmpty(); ) {
+      Server.Page page = server.scan(cursor, glob, limit);
+      List<Doomed> found = new ArrayList<>();
+      for (String name : page.names()) {
+        Integer index = wanted.get(pattern.subjectOf(name));
+        if (index != null) {
+          found.add(new Doomed(name, targets.get(index)));
+        }
+      }
+      for (Doomed gone : remove(server, found)) {
+        removed[requireNonNull(wanted.get(gone.target().subject()))]++;
+      }
+      if (!found.isEmpty()) {
+        wanted.values().removeIf(index -> removed[index] >= limit);
+      }
+      cursor = page.next();
+      ends -= page.last() ? 1 : 0;
+    }
+    return removed;
+  }
+
+  /** Returns those that it removed. UNLINK frees a large value off the server's main thread. */
+  static List<Doomed> remove(Server server, List<Doomed> rows) throws IOException {
+    if (rows.isEmpty()) {
+      return rows;
+    }
+    List<String> bounds = new ArrayList<>();
+    for (Doomed row : rows) {
+      bounds.add(row.target().subject());
+      bounds.add(Long.toString(row.target().throughGeneration()));
+    }
+    List<String> gone = server.step("remove", rows.stream().map(Doomed::name).toList(), bounds);
+    return IntStream.range(0, rows.size())
+        .filter(i -> gone.get(i).equals("1"))
+        .mapToObj(rows::get)
+        .toList();
+  }
+}

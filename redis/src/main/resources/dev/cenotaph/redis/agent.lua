@@ -1,0 +1,144 @@
+-- The agent's steps. Each runs only for the incarnation that last opened this run of the server,
+-- and only on data no older than that incarnation has seen, however late it arrives.
+local verb, owner, least_serial = unpack(ARGV, 1, 3)
+local args = {unpack(ARGV, 4)}
+local steps = {}
+
+local function changed()
+  redis.call('HINCRBY', FENCES, 'serial', 1)
+end
+
+function steps.open()
+  local node, cluster, pattern = unpack(args)
+  local version, stored_pattern, stored_node, stored_cluster =
+    unpack(redis.call('HMGET', FENCES, 'version', 'pattern', 'node', 'cluster'))
+  check_setup(version, stored_pattern, pattern)
+  if version and (stored_node ~= node or stored_cluster ~= cluster) then
+    fail('this database belongs to ' .. stored_node .. ' of cluster ' .. stored_cluster)
+  end
+  redis.call('HSET', FENCES, 'version', VERSION, 'pattern', pattern, 'node', node,
+    'cluster', cluster, 'owner', owner, 'run', run_id())
+  redis.call('HSETNX', FENCES, 'position', 0)
+  redis.call('HDEL', FENCES, 'lease_till')
+  redis.call('HDEL', REFUSALS, 'run')
+  changed()
+  return {run_id()}
+end
+
+function steps.now()
+  return {digits(now_ms())}
+end
+
+function steps.read()
+  return redis.call('HMGET', FENCES, unpack(args))
+end
+
+function steps.save()
+  redis.call('HSET', FENCES, unpack(args))
+  changed()
+end
+
+function steps.revoke()
+  redis.call('HDEL', FENCES, 'lease_till')
+  changed()
+end
+
+-- Pairs of subject and generation.
+function steps.fence()
+  for i = 1, #args, 2 do
+    if tonumber(fence(args[i]) or 1) < tonumber(args[i + 1]) then
+      redis.call('HSET', FENCES, 'f:' .. args[i], args[i + 1])
+    end
+  end
+  changed()
+end
+
+function steps.reached()
+  if tonumber(redis.call('HGET', FENCES, 'position')) < tonumber(args[1]) then
+    redis.call('HSET', FENCES, 'position', args[1], 'hash', args[2])
+    changed()
+  end
+end
+
+function steps.scan()
+  local page = redis.call('SCAN', args[1], 'MATCH', args[2], 'COUNT', args[3])
+  table.insert(page[2], 1, page[1])
+  return page[2]
+end
+
+-- Empty for a key that has gone. What the library did not write counts as generation 1.
+function steps.generations()
+  local found = {}
+  for i = 3, #KEYS do
+    found[i - 2] = stamp(KEYS[i]) or redis.call('EXISTS', KEYS[i]) == 1 and '1' or ''
+  end
+  return found
+end
+
+function steps.value()
+  local key = KEYS[3]
+  if stamp(key) then
+    return {stamp(key), redis.call('HGET', key, VALUE)}
+  end
+  local kind = redis.call('TYPE', key).ok
+  return kind ~= 'none' and {'1', redis.call(kind == 'string' and 'GET' or 'DUMP', key)}
+end
+
+-- For each key, its subject and the highest generation to remove. A reopened subject's live rows
+-- are spared whatever the caller believed.
+function steps.remove()
+  local removed = {}
+  for i = 1, #KEYS - 2 do
+    local key, current = KEYS[i + 2], tonumber(fence(args[2 * i - 1]) or 0)
+    local generation = tonumber(stamp(key) or 1)
+    local dead = generation <= tonumber(args[2 * i]) and (current % 2 == 0 or generation < current)
+    removed[i] = digits(dead and redis.call('UNLINK', key) or 0)
+  end
+  changed()
+  return removed
+end
+
+local function shipped()
+  return tonumber(redis.call('HGET', REFUSALS, 'shipped') or 0)
+end
+
+function steps.refusals()
+  local events, after = {}, shipped()
+  for i = 1, tonumber(args[1]) do
+    events[i] = redis.call('HGET', REFUSALS, digits(after + i)) or nil
+    if not events[i] then
+      break
+    end
+  end
+  return events
+end
+
+-- A boot id and its last sequence. The queue may have been evicted and begun again meanwhile.
+function steps.forget()
+  for sequence = shipped() + 1, tonumber(args[2]) do
+    local event = redis.call('HGET', REFUSALS, digits(sequence))
+    if not event or string.match(event, '^%S+') ~= args[1] then
+      break
+    end
+    redis.call('HDEL', REFUSALS, digits(sequence))
+    redis.call('HSET', REFUSALS, 'shipped', digits(sequence))
+  end
+end
+
+if verb ~= 'open' then
+  local stored_owner, run, serial = unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'serial'))
+  if not stored_owner then
+    fail('the fences have been evicted, flushed or lost')
+  elseif run ~= run_id() then
+    fail('the server has been restarted or replaced')
+  elseif stored_owner ~= owner then
+    fail('the fences belong to another incarnation')
+  elseif tonumber(serial) < tonumber(least_serial) then
+    redis.call('HDEL', FENCES, 'lease_till')
+    redis.call('HSET', FENCES, 'owner', '')
+    fail('the data has been rolled back')
+  end
+end
+local answer = steps[verb]() or {}
+table.insert(answer, redis.call('HGET', FENCES, 'serial'))
+return answer

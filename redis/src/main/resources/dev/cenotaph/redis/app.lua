@@ -1,0 +1,52 @@
+-- An app's read or write, judged and carried out in one step.
+local MAX_QUEUED_REFUSALS = 100000
+local KEY = KEYS[3]
+local verb, pattern, least_position, subject = unpack(ARGV, 1, 4)
+
+local version, stored_pattern, node, leased_run, from, till, position = unpack(redis.call(
+  'HMGET', FENCES, 'version', 'pattern', 'node', 'run', 'lease_from', 'lease_till', 'position'))
+check_setup(version, stored_pattern, pattern)
+local run, now = run_id(), now_ms()
+local open = till and leased_run == run and tonumber(from) <= now and now < tonumber(till)
+  and tonumber(position) >= tonumber(least_position)
+local expected = fence(subject) or '1'
+
+if verb == 'get' then
+  if not open then
+    return {'CLOSED'}
+  elseif stamp(KEY) ~= expected or tonumber(expected) % 2 == 0 then
+    return {'MISS'}
+  end
+  return {'HIT', expected, redis.call('HGET', KEY, VALUE)}
+end
+
+local observed, fresh_boot_id, ttl_ms, value = unpack(ARGV, 5, 8)
+local reason = not open and 'UNVERIFIED'
+  or tonumber(expected) % 2 == 0 and 'ERASED'
+  or observed == '0' and 'MISSING_GENERATION'
+  or tonumber(observed) < tonumber(expected) and 'STALE_GENERATION'
+  or observed ~= expected and 'FUTURE_GENERATION'
+
+if not reason then
+  redis.call('UNLINK', KEY)
+  if verb == 'put' then
+    redis.call('HSET', KEY, GENERATION, observed, VALUE, value)
+    if ttl_ms ~= '0' then
+      redis.call('PEXPIRE', KEY, ttl_ms)
+    end
+  end
+  return {'ACCEPTED'}
+end
+
+local boot_id, queue_run, shipped, last =
+  unpack(redis.call('HMGET', REFUSALS, 'boot', 'run', 'shipped', 'last'))
+if (last or 0) - (shipped or 0) >= MAX_QUEUED_REFUSALS then
+  return {'FULL'}
+elseif queue_run ~= run then
+  -- A restart may have rewound the sequence.
+  boot_id = fresh_boot_id
+end
+local sequence = digits((last or 0) + 1)
+redis.call('HSET', REFUSALS, 'boot', boot_id, 'run', run, 'last', sequence, sequence,
+  table.concat({boot_id, sequence, reason, expected, observed, digits(now), subject}, ' '))
+return {reason, expected, boot_id, sequence, node or ''}

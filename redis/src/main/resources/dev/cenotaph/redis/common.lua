@@ -1,0 +1,43 @@
+-- Put in front of every script. The fences, the progress and the lease are fields of one key, so
+-- that eviction takes all of them or none. So are the queued refusals and their counters.
+local FENCES, REFUSALS = KEYS[1], KEYS[2]
+local VERSION = '1'
+local GENERATION, VALUE = 'cenotaph:generation', 'cenotaph:value'
+
+-- New at each start of the server, and in no snapshot.
+local function run_id()
+  local info = redis.call('INFO', 'server')
+  local _, at = string.find(info, 'run_id:', 1, true)
+  return string.sub(info, at + 1, at + 40)
+end
+
+local function now_ms()
+  local time = redis.call('TIME')
+  return time[1] * 1000 + math.floor(time[2] / 1000)
+end
+
+local function digits(number)
+  return string.format('%.0f', number)
+end
+
+local function fence(subject)
+  return redis.call('HGET', FENCES, 'f:' .. subject)
+end
+
+-- The generation that the library stored with a key, or false if something else wrote it.
+local function stamp(key)
+  local found = redis.pcall('HGET', key, GENERATION)
+  return type(found) == 'string' and string.match(found, '^%d+$') or false
+end
+
+local function fail(why)
+  error({err = 'CENOTAPH ' .. why})
+end
+
+local function check_setup(version, stored_pattern, pattern)
+  if version and version ~= VERSION then
+    fail('the fences have format ' .. version .. ', which this release does not know')
+  elseif stored_pattern and stored_pattern ~= pattern then
+    fail('this database is fenced with the pattern ' .. stored_pattern)
+  end
+end

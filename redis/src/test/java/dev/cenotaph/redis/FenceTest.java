@@ -1,0 +1,272 @@
+package dev.cenotaph.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.client.Outcome;
+import dev.cenotaph.client.Write;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.RedisClient;
+
+/** The library against a real server. The test plays the agent. */
+@SuppressWarnings("NullAway.Init") // Set before each test.
+class FenceTest {
+  private static final ByteString VALUE = ByteString.copyFrom(new byte[] {0, -1, 10, -61});
+
+  private TestRedis server;
+  private RedisStore store;
+  private RedisClient pool;
+  private RedisCache cache;
+  private long position;
+
+  @BeforeAll
+  static void needsAServer() {
+    TestRedis.assumeInstalled();
+  }
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    server = new TestRedis(folder, false);
+    open();
+    store.engine().grant(() -> Duration.ofMinutes(5));
+    assertThat(put("ann", 1)).isEqualTo(new Outcome.Accepted());
+  }
+
+  @AfterEach
+  void stop() {
+    pool.close();
+    store.close();
+    server.close();
+  }
+
+  @Test
+  void tombstoneHidesRowsBeforeTheSweepAndSparesOthers() throws Exception {
+    assertThat(cache.get("ann", "k")).contains(new RedisCache.Entry(1, VALUE));
+    fence("ann", 2);
+    assertThat(cache.get("ann", "k")).isEmpty();
+    assertThat(put("ann:k", 1)).isEqualTo(new Outcome.Accepted());
+    fence("ann", 3);
+    assertThat(cache.get("ann", "k")).isEmpty();
+  }
+
+  @Test
+  void eachRefusalIsAnsweredOnceItIsShipped() throws Exception {
+    fence("ann", 2);
+    assertRefused(1, Reason.ERASED, 2);
+    assertRefused(2, Reason.ERASED, 2);
+    fence("ann", 3);
+    fence("ann", 2);
+    assertRefused(1, Reason.STALE_GENERATION, 3);
+    assertRefused(0, Reason.MISSING_GENERATION, 3);
+    assertRefused(Long.MAX_VALUE, Reason.FUTURE_GENERATION, 3);
+  }
+
+  @Test
+  void refusalThatIsLostBeforeShippingIsNotCalledRecorded() throws Exception {
+    fence("ann", 2);
+    FutureTask<Outcome> lost = putLater(1);
+    RefusalBatch first = nextRefusals();
+    server.raw(redis -> redis.del(Script.REFUSALS));
+    assertThat(lost.get()).isInstanceOf(Outcome.Unreachable.class);
+
+    FutureTask<Outcome> again = putLater(1);
+    RefusalBatch second = nextRefusals();
+    store.forget(first);
+
+    assertThat(second.getBootId()).isNotEqualTo(first.getBootId());
+    assertThat(store.refusals()).containsExactly(second);
+    assertThat(again.get()).isInstanceOf(Outcome.Unreachable.class);
+  }
+
+  @Test
+  void leaseInASnapshotDoesNotOpenTheRestartedServer() throws Exception {
+    server.backUp();
+    server.restore();
+    pool.getPool().clear();
+    assertClosed();
+    assertThatIOException().isThrownBy(store::check);
+    assertThatIOException().isThrownBy(store::check).withMessageContaining("restarted");
+  }
+
+  @Test
+  void expiredOrRevokedLeaseCloses() throws Exception {
+    store.engine().revoke();
+    assertClosed();
+    store.engine().grant(() -> Duration.ofMillis(-1));
+    assertClosed();
+  }
+
+  @Test
+  void realEvictionClosesAndForgetsTheProgress() throws Exception {
+    fence("bo", 2);
+    store.engine().commit(Positions.of(1));
+    server.raw(redis -> redis.configSet("maxmemory-policy", "allkeys-random", "maxmemory", "1"));
+    await().until(() -> server.raw(redis -> !redis.exists(Script.FENCES)));
+    server.raw(redis -> redis.configSet("maxmemory", "0"));
+
+    assertClosed();
+    assertThatIOException().isThrownBy(() -> fence("cy", 2)).withMessageContaining("evicted");
+    store.close();
+    pool.close();
+    open();
+    assertClosed();
+    assertThat(store.engine().progress()).isEqualTo(Positions.NONE);
+    assertThat(store.engine().installed().getPosition()).isZero();
+  }
+
+  @Test
+  void fullServerTurnsWritesAwayAndIsStillSwept() throws Exception {
+    server.raw(redis -> redis.configSet("maxmemory", "1"));
+    assertThat(put("ann", 1)).isInstanceOf(Outcome.Overloaded.class);
+    assertThat(cache.get("ann", "k")).isPresent();
+    fence("ann", 2);
+    assertThat(sweep("ann")).isEqualTo(1);
+  }
+
+  @Test
+  void rollbackInsideOneRunIsNoticedBeforeProgressIsSaved() throws Exception {
+    server.raw(Jedis::save);
+    fence("ann", 2);
+    sweep("ann");
+    server.raw(
+        r -> r.sendCommand(() -> "DEBUG".getBytes(StandardCharsets.UTF_8), "RELOAD", "NOSAVE"));
+
+    assertThatIOException()
+        .isThrownBy(() -> store.engine().commit(Positions.of(1)))
+        .withMessageContaining("rolled back");
+    assertClosed();
+  }
+
+  @Test
+  void lateStepsOfAnEarlierIncarnationDoNothing() throws Exception {
+    RedisStore.open(server.config(), "cache-0", "test").close();
+    assertThatIOException().isThrownBy(() -> store.engine().grant(() -> Duration.ofMinutes(1)));
+    assertThatIOException().isThrownBy(() -> sweep("ann"));
+    assertClosed();
+  }
+
+  @Test
+  void lateSweepSparesAReopenedSubject() throws Exception {
+    fence("ann", 3);
+    cache.write(Write.put("ann", 3, "new", VALUE), Duration.ZERO);
+    assertThat(sweep("ann")).isEqualTo(1);
+    assertThat(cache.get("ann", "new")).isPresent();
+  }
+
+  @Test
+  void exportAndSweepTakeInKeysThatOthersWrote() throws Exception {
+    for (String subject : List.of("*", "a*:[")) {
+      put(subject, 1);
+      server.raw(redis -> redis.set(server.config().keys().name(subject, "plain"), "text"));
+      server.raw(redis -> redis.rpush(server.config().keys().name(subject, "list"), "item"));
+      List<Row> rows = new ArrayList<>();
+      String cursor = "";
+      do {
+        RowPage page = store.list(subject, cursor, 1);
+        rows.addAll(page.getRowsList());
+        cursor = page.getNext();
+      } while (!cursor.isEmpty());
+
+      assertThat(rows).extracting(Row::getKey).containsExactlyInAnyOrder("k", "plain", "list");
+      assertThat(rows).extracting(Row::getValue).contains(VALUE, ByteString.copyFromUtf8("text"));
+      assertThat(cache.get(subject, "plain")).isEmpty();
+      assertThat(sweep(subject)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void rowsExpireAndCanBeDeleted() throws Exception {
+    cache.write(Write.put("bo", 1, "k", VALUE), Duration.ofMillis(1));
+    await().until(() -> cache.get("bo", "k").isEmpty());
+    cache.write(Write.delete("ann", 1, "k"), Duration.ZERO);
+    assertThat(cache.get("ann", "k")).isEmpty();
+  }
+
+  @Test
+  void wrongSetUpIsAClearError() throws Exception {
+    RedisCache other = new RedisCache(pool, new KeyPattern("u/<subject>/<key>"));
+    assertThat(other.write(Write.put("ann", 1, "k", VALUE), Duration.ZERO))
+        .isInstanceOf(Outcome.Invalid.class);
+    assertThat(put("", 1)).isInstanceOf(Outcome.Invalid.class);
+    assertThatIOException()
+        .isThrownBy(() -> RedisStore.open(server.config(), "cache-0", "another"))
+        .withMessageContaining("belongs to cache-0 of cluster test");
+    server.raw(redis -> redis.hset(Script.FENCES, "version", "2"));
+    assertThatIOException().isThrownBy(() -> cache.get("a", "k")).withMessageContaining("format 2");
+    for (String bad : List.of("<subject>:<key>", "u:<subject><key>", "cen<subject>:<key>")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> new KeyPattern(bad));
+    }
+  }
+
+  private void open() throws IOException {
+    store = RedisStore.open(server.config(), "cache-0", "test");
+    pool = server.config().connect();
+    cache = new RedisCache(pool, server.config().keys());
+  }
+
+  private void assertRefused(long generation, Reason reason, long expected) throws Exception {
+    FutureTask<Outcome> outcome = putLater(generation);
+    RefusalBatch batch = nextRefusals();
+    Refusal event = batch.getRefusals(0);
+    store.forget(batch);
+
+    assertThat(List.of(event.getSubject(), event.getReason())).containsExactly("ann", reason);
+    assertThat(event.getExpectedGeneration()).isEqualTo(expected);
+    assertThat(event.getObservedGeneration()).isEqualTo(generation);
+    assertThat(((Outcome.Refused) outcome.get()).refusal().sequence())
+        .isEqualTo(event.getSequence());
+    assertThat(store.refusals()).isEmpty();
+  }
+
+  private void assertClosed() throws InterruptedException {
+    assertThatIOException().isThrownBy(() -> cache.get("ann", "k")).withMessageContaining("closed");
+    assertThat(put("ann", 1)).isInstanceOf(Outcome.Unreachable.class);
+  }
+
+  private RefusalBatch nextRefusals() {
+    return await().until(store::refusals, batches -> !batches.isEmpty()).get(0);
+  }
+
+  private FutureTask<Outcome> putLater(long generation) {
+    FutureTask<Outcome> outcome = new FutureTask<>(() -> put("ann", generation));
+    new Thread(outcome).start();
+    return outcome;
+  }
+
+  private Outcome put(String subject, long generation) throws InterruptedException {
+    return cache.write(Write.put(subject, generation, "k", VALUE), Duration.ZERO);
+  }
+
+  private void fence(String subject, long generation) throws IOException {
+    Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
+    store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());
+  }
+
+  private long sweep(String subject) throws IOException {
+    return store.engine().sweep(List.of(new Target(subject, Long.MAX_VALUE)), 100)[0];
+  }
+}

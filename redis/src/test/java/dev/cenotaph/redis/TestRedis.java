@@ -1,0 +1,146 @@
+package dev.cenotaph.redis;
+
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import redis.clients.jedis.Jedis;
+
+/** A throw-away real server. REDIS_SERVER names its program, and REDIS_PORT fixes its port. */
+public final class TestRedis implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+
+  private final Path folder;
+  private final int port;
+  private final boolean appendOnly;
+  private Process process;
+
+  /** With {@code appendOnly} it syncs every write. Without, it keeps only what SAVE saves. */
+  public TestRedis(Path folder, boolean appendOnly) throws IOException {
+    this.folder = folder;
+    this.appendOnly = appendOnly;
+    port = port();
+    Files.createDirectories(data());
+    process = boot(appendOnly);
+  }
+
+  /** Skips the calling tests, and says why, if there is no server to run. */
+  public static void assumeInstalled() {
+    String reason = "SKIPPED: the Redis tests need redis-server (apt-get install redis-server)";
+    if (program().isEmpty()) {
+      System.err.println(reason);
+    }
+    assumeTrue(program().isPresent(), reason);
+  }
+
+  public RedisConfig config() {
+    return new RedisConfig("redis://" + HOST + ":" + port, "user:<subject>:<key>");
+  }
+
+  Path data() {
+    return folder.resolve("data");
+  }
+
+  /** Runs commands beneath the fence. */
+  public <T> T raw(Function<Jedis, T> commands) {
+    try (Jedis redis = new Jedis(HOST, port, 60_000)) {
+      return commands.apply(redis);
+    }
+  }
+
+  public void crash() throws IOException {
+    close();
+    process = boot(appendOnly);
+  }
+
+  public void backUp() throws IOException {
+    raw(Jedis::save);
+    Files.copy(data().resolve("dump.rdb"), backup(), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  /** Kills the server, and starts it from the backup. */
+  public void restore() throws IOException {
+    close();
+    MoreFiles.deleteDirectoryContents(data(), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.copy(backup(), data().resolve("dump.rdb"));
+    process = boot(false);
+    if (appendOnly) {
+      raw(redis -> redis.configSet("appendonly", "yes"));
+      awaitInfo("aof_rewrite_in_progress:0", "aof_rewrite_scheduled:0");
+    }
+  }
+
+  @Override
+  public void close() {
+    List<ProcessHandle> savers = process.descendants().toList();
+    process.destroyForcibly().onExit().join();
+    savers.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  private Path backup() {
+    return folder.resolve("backup.rdb");
+  }
+
+  private Process boot(boolean withLog) throws IOException {
+    Path settings = folder.resolve("redis.conf");
+    // Uncompressed, so that a test can search the files.
+    Files.writeString(
+        settings,
+        """
+        bind %s
+        port %d
+        save ""
+        rdbcompression no
+        appendonly %s
+        appendfsync always
+        enable-debug-command local
+        """
+            .formatted(HOST, port, withLog ? "yes" : "no"));
+    Process started =
+        new ProcessBuilder(program().orElseThrow().toString(), settings.toString())
+            .directory(data().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("redis.log").toFile())
+            .start();
+    awaitInfo("process_id:" + started.pid(), "\nloading:0");
+    return started;
+  }
+
+  private void awaitInfo(String... lines) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .ignoreExceptions()
+        .until(() -> raw(Jedis::info), info -> Stream.of(lines).allMatch(info::contains));
+  }
+
+  private static int port() throws IOException {
+    int wanted = Integer.parseInt(Objects.requireNonNullElse(System.getenv("REDIS_PORT"), "0"));
+    try (ServerSocket socket = new ServerSocket(wanted, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  private static Optional<Path> program() {
+    String name = Objects.requireNonNullElse(System.getenv("REDIS_SERVER"), "redis-server");
+    return Splitter.on(':')
+        .splitToStream(Objects.requireNonNullElse(System.getenv("PATH"), ""))
+        .map(folder -> Path.of(folder).resolve(name))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+}
