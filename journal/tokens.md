@@ -5,10 +5,11 @@ Tokens were fixed in each node's configuration. They had to change while running
 | option | trouble |
 |---|---|
 | Ask the authority at each request | A round trip for each call, and nothing for a stream that is already open |
-| Carry them in the directives on barrier replies, as pause and limit are | A node that has lost its log, or an agent whose store is down, runs no barrier. That is when an operator needs to call it. |
+| Carry them in the directives on barrier replies, as pause and limit are | An agent whose store is down runs no barrier, nor does a node that is not registered, and both still answer calls. A store would also have to be open before it knew whom to refuse. |
 | A stream of its own from each authority node | Chosen. It costs each node a connection to each of them, idle between changes, and needs no leader. |
 
-The directives were the first plan; reading the path of `accept-loss` ruled them out before any code was written.
+The directives were the first plan. One reason for dropping them was a wrong guess: that a node which has lost its log runs no
+barrier, so that a new operator could not call `accept-loss`. It does run one. The reasons in the table stand.
 
 A node merges what it hears: the newest list says which tokens exist, and a revocation in any list stays for good. A plain union
 looked simpler, but after a recovery from old state it would keep alive a token that the authority no longer knows, and so could
