@@ -47,4 +47,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One class at a time for every eight cores, each JVM with its own ports. -->
+          <forkCount>0.125C</forkCount>
+          <argLine>-Dcenotaph.portLane=${surefire.forkNumber}</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
