@@ -42,6 +42,8 @@
     <lucene.version>9.12.3</lucene.version>
     <micrometer.version>1.18.0</micrometer.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- The libraries that other projects use turn this off. -->
+    <maven.javadoc.skip>true</maven.javadoc.skip>
     <ratis.version>3.3.0</ratis.version>
     <!-- Futures here report failure through the callbacks chained on them, so most are not kept. -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=dev.cenotaph</errorprone>
@@ -254,6 +256,53 @@
         </plugin>
       </plugins>
     </pluginManagement>
+    <!-- Sources and Javadoc are slow to pack, so only an install does it, just before it copies. -->
+    <plugins>
+      <plugin>
+        <artifactId>maven-source-plugin</artifactId>
+        <version>3.4.0</version>
+        <executions>
+          <execution>
+            <phase>install</phase>
+            <goals>
+              <goal>jar-no-fork</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.12.0</version>
+        <configuration>
+          <doclint>reference,syntax</doclint>
+          <quiet>true</quiet>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>install</phase>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-install-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-install</id>
+            <phase>none</phase>
+          </execution>
+          <execution>
+            <id>install-last</id>
+            <phase>install</phase>
+            <goals>
+              <goal>install</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

@@ -9,6 +9,10 @@
   <artifactId>cenotaph-client</artifactId>
   <description>The Java client for apps, workers and operators</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>

@@ -9,6 +9,10 @@
   <artifactId>cenotaph-core</artifactId>
   <description>The fence log, and the clock and disk that nodes run on</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>

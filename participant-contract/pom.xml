@@ -9,6 +9,10 @@
   <artifactId>cenotaph-participant-contract</artifactId>
   <description>The test suite that every engine inherits</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>

@@ -9,6 +9,10 @@
   <artifactId>cenotaph-participant</artifactId>
   <description>The gate and the saga: what a store embeds to keep the promises</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>

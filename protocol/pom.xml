@@ -9,6 +9,10 @@
   <artifactId>cenotaph-protocol</artifactId>
   <description>Wire messages, identifiers and cluster files</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.grpc</groupId>
