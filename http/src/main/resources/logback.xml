@@ -5,13 +5,7 @@
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
-  <logger name="dev.cenotaph" level="${CENOTAPH_LOG:-INFO}"/>
-  <!-- HttpServer reports Javalin's failures itself, in one line and without the request's path. -->
-  <logger name="io.javalin" level="OFF"/>
-  <!-- It warns at length about every dead peer. The authority logs changes of leader itself. -->
-  <logger name="org.apache.ratis.grpc" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
-  <!-- It prints a stack trace for each answer to a caller that has given up. -->
-  <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+  <include resource="logback-levels.xml"/>
   <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
     <appender-ref ref="stderr"/>
   </root>

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.recovery.BackupRoute;
 import dev.cenotaph.authority.recovery.SurvivorService;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.rpc.ErasuresService;
+import dev.cenotaph.authority.rpc.NodeActionsService;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
 import dev.cenotaph.authority.rpc.RemotePeer;
@@ -76,6 +77,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new PeerService(logic),
                 new TokensService(node, own(new ThreadLoop("roll")), fences, authority.controls()),
                 new SurvivorService(config, replication),
+                new NodeActionsService(audit::record),
                 new ParticipationService(logic, audit::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
@@ -90,7 +92,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
-                .andThen(new BackupRoute(config, replication))));
+                .andThen(new BackupRoute(config, replication, audit))));
     Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
         .description("Entries of the fence log that this node has applied")
         .register(node.meters());
@@ -98,6 +100,7 @@ public final class AuthorityServer implements AutoCloseable {
         .description("Times that rows were found after a store had confirmed an erasure")
         .register(node.meters());
     ControlMeters.bind(fences, node.meters());
+    ErasureMeters.bind(authority, fences, node.meters());
     replication.start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
   }

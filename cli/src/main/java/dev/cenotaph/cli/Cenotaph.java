@@ -79,6 +79,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RotateKeyCommand.class,
       AuditExportCommand.class,
       CheckpointCommand.class,
+      CompletionCommand.class,
       BenchCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(sortOptions = false, footerHeading = "%nExamples:%n")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public abstract class ClusterCommand implements Callable<Integer> {
-  private static final String TOKEN_VARIABLE = "CENOTAPH_TOKEN";
+  protected static final String TOKEN_VARIABLE = "CENOTAPH_TOKEN";
 
   @Spec CommandSpec spec;
 

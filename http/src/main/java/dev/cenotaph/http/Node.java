@@ -8,7 +8,8 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 /** What the parts of one node share: its configuration, the tokens it accepts, and its meters. */
 public record Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
   public static Node of(NodeConfig config) {
-    return new Node(
-        config, SavedRoll.load(config), new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    meters.config().meterFilter(new Histograms());
+    return new Node(config, SavedRoll.load(config), meters);
   }
 }

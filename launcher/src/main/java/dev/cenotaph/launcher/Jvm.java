@@ -55,6 +55,7 @@ final class Jvm {
     // Updates to the shared statistics file can stall a collection behind the disk's write-back.
     command.add("-XX:+PerfDisableSharedMem");
     command.add("-Djava.io.tmpdir=" + folder.temporary());
+    command.add("-Dlogback.configurationFile=logback-node.xml");
     if (Runtime.version().feature() >= FIRST_JAVA_TO_WARN_OF_UNSAFE) {
       command.add("--enable-native-access=ALL-UNNAMED");
       command.add("--sun-misc-unsafe-memory-access=allow");

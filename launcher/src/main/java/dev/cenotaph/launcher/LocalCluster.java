@@ -137,7 +137,7 @@ public final class LocalCluster {
   private static IOException failure(LocalNode node, String what) throws IOException {
     return new IOException(
         "%s %s. The end of %s:%n%s"
-            .formatted(node.name(), what, node.folder().output(), node.lastWords()));
+            .formatted(node.name(), what, node.folder().messages(), node.lastWords()));
   }
 
   /** Asks one node to stop, and kills it if it has not within 15 s. */

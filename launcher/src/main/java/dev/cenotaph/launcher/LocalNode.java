@@ -23,6 +23,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,10 @@ import javax.net.ssl.SSLSocketFactory;
 public final class LocalNode {
   private static final Duration EXIT_POLL = Duration.ofMillis(10);
   private static final int PROBE_TIMEOUT_MS = 2000;
+
+  /** A process prints little, but one that is restarted for ever adds up. */
+  private static final int MAX_OUTPUT_BYTES = 1 << 20;
+
   private static final int LAST_WORDS_BYTES = 3000;
 
   private final Layout layout;
@@ -71,6 +76,9 @@ public final class LocalNode {
       }
       MoreFiles.deleteDirectoryContents(
           Files.createDirectories(folder.temporary()), RecursiveDeleteOption.ALLOW_INSECURE);
+      if (folder.output().toFile().length() > MAX_OUTPUT_BYTES) {
+        DurableFiles.rename(folder.output(), Path.of(folder.output() + ".1"));
+      }
       outputStart = folder.output().toFile().length();
       ProcessBuilder builder =
           new ProcessBuilder(command.get())
@@ -187,13 +195,18 @@ public final class LocalNode {
                     .join());
   }
 
-  /** The end of what the process has printed since it was started. */
+  /** The end of what the process has printed since it was started, or else the end of its log. */
   public String lastWords() throws IOException {
-    if (!Files.exists(folder.output())) {
+    String printed = tail(folder.output(), outputStart);
+    return printed.isEmpty() ? tail(folder.messages(), 0) : printed;
+  }
+
+  private static String tail(Path file, long start) throws IOException {
+    if (!Files.exists(file)) {
       return "";
     }
-    long from = Math.max(outputStart, Files.size(folder.output()) - LAST_WORDS_BYTES);
-    return MoreFiles.asByteSource(folder.output())
+    long from = Math.max(start, Files.size(file) - LAST_WORDS_BYTES);
+    return MoreFiles.asByteSource(file)
         .slice(from, LAST_WORDS_BYTES)
         .asCharSource(UTF_8)
         .read()

@@ -20,7 +20,12 @@ public record NodeFolder(Path path) {
     return path.resolve("node.pid");
   }
 
-  /** What the node's processes have printed, over all their starts. */
+  /** The newest file of the node's log, which is JSON Lines. */
+  public Path messages() {
+    return path.resolve("node.log");
+  }
+
+  /** What the node's processes have printed: why one could not start, or had to stop. */
   public Path output() {
     return path.resolve("output.log");
   }

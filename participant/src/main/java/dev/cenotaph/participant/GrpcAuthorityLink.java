@@ -21,6 +21,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -37,10 +39,14 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private final List<Member> members;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
 
-  GrpcAuthorityLink(NodeConfig config, NetworkThread thread) {
+  GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
     members =
         config.cluster().authority().stream()
-            .map(node -> new Member(Channels.peer(config, node.rpc(), thread)))
+            .map(
+                node ->
+                    new Member(
+                        Channels.peer(config, node.rpc(), thread),
+                        meters.timer("cenotaph.barrier.round.trip", "member", node.name())))
             .toList();
   }
 
@@ -95,11 +101,13 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   private final class Member {
     private final ManagedChannel channel;
+    private final RoundTrips roundTrips;
     private volatile @Nullable ClientCallStreamObserver<BarrierRequest> stream;
     private volatile boolean broken = true;
     private long triedAt = System.nanoTime() - RECONNECT_NANOS;
 
-    Member(ManagedChannel channel) {
+    Member(ManagedChannel channel, Timer roundTrip) {
+      roundTrips = new RoundTrips(roundTrip, System::nanoTime);
       this.channel = channel;
     }
 
@@ -107,6 +115,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
       boolean opened = broken && mayReconnect();
       if (opened) {
         broken = false;
+        roundTrips.abandon();
         stream =
             (ClientCallStreamObserver<BarrierRequest>)
                 ParticipationGrpc.newStub(channel).barrier(new Replies(number));
@@ -114,6 +123,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
       ClientCallStreamObserver<BarrierRequest> current = stream;
       // A request that would only queue is dropped; the barrier asks again.
       if (current != null && !broken && (opened || current.isReady())) {
+        roundTrips.sending(request.getRound());
         current.onNext(request);
       }
     }
@@ -164,6 +174,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
       @Override
       public void onNext(BarrierReply reply) {
+        roundTrips.answered(reply.getRound());
         listener.accept(reply, number);
       }
 

@@ -49,7 +49,7 @@ public final class LiveParticipant implements AutoCloseable {
 
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics) {
     this.metrics = metrics;
-    link = new GrpcAuthorityLink(config, gateThread);
+    link = new GrpcAuthorityLink(config, gateThread, metrics);
     Environment env =
         new Environment(
             this::newLoop,

@@ -2,6 +2,8 @@ package dev.cenotaph.store;
 
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.NodeAction;
+import dev.cenotaph.store.actions.ActionSpool;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
@@ -12,20 +14,27 @@ import java.io.IOException;
 public final class Restore {
   private Restore() {}
 
+  /** For a caller with no token, who is audited as {@code local:} and the account's name. */
+  public static BackupInfo newest(NodeConfig config) throws IOException {
+    return newest(config, "local:" + System.getProperty("user.name"));
+  }
+
   /**
    * Restores the node's newest backup. At its next start the node replays the log from there, and
    * sweeps again whatever has been erased since.
    *
+   * @param by who the audit log will name, once the node has started
    * @throws IllegalStateException if the node has no backup
    * @throws IOException if the node is running, or a file cannot be copied
    */
-  public static BackupInfo newest(NodeConfig config) throws IOException {
+  public static BackupInfo newest(NodeConfig config, String by) throws IOException {
     Layout layout = Layout.of(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
       Backup backup =
           new Backups(config)
               .newest()
               .orElseThrow(() -> new IllegalStateException(config.name() + " has no backup"));
+      new ActionSpool(config).save(NodeAction.Kind.RESTORE, by);
       new DataFolder(layout.data()).restore(backup);
       return backup.info();
     }

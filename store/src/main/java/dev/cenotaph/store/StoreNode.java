@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +49,9 @@ public final class StoreNode implements Store, Closeable {
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
 
   /** Opens the node's folders, which the caller has locked, and starts catching up. */
-  public StoreNode(NodeConfig config, Tuning tuning, Fencing.Starter fencing) throws IOException {
+  public StoreNode(
+      NodeConfig config, Tuning tuning, Fencing.Starter fencing, LongConsumer logSyncNanos)
+      throws IOException {
     Layout layout = Layout.of(config);
     var counts = new Replayer.Counts(new AtomicLong(), new AtomicLong());
     parts =
@@ -59,7 +62,8 @@ public final class StoreNode implements Store, Closeable {
             new Backups(config),
             new Staging(layout.staging()),
             counts,
-            upkeep);
+            upkeep,
+            logSyncNanos);
     spec = parts.identity().store();
     scrubber = new Scrubber(parts);
     parts.data().tidy();

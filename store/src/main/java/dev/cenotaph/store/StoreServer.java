@@ -7,6 +7,7 @@ import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.rpc.FenceCopyService;
 import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.store.actions.ActionShipper;
 import dev.cenotaph.store.api.StoreApi;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.Tuning;
@@ -33,9 +34,14 @@ public final class StoreServer {
             newest.set(live.participant());
             return Fencing.of(live);
           };
-      StoreNode store = closer.register(new StoreNode(node.config(), Tuning.DEFAULT, fencing));
+      StoreNode store =
+          closer.register(
+              new StoreNode(
+                  node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
       StoreMeters.bind(store, node.meters());
-      StoreApi api = new StoreApi(store, node);
+      ActionShipper actions = new ActionShipper(node.config());
+      closer.register(actions::close);
+      StoreApi api = new StoreApi(store, node, actions);
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());

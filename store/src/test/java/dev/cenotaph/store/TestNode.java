@@ -150,7 +150,8 @@ final class TestNode implements AutoCloseable {
               session = opened;
               fencing = new ScriptedFencing(erased, incarnations.incrementAndGet());
               return fencing;
-            });
+            },
+            nanos -> {});
     if (!node.services().isEmpty()) {
       server = Servers.start(config(), new Grants(config().grants()), node.services());
       primaryPort.set(server.getPort());

@@ -91,7 +91,7 @@ class PatrolTest {
     }
     assertThat(filesHolding(node, marker)).isEmpty();
     assertThat(cluster.rows(node, bystander).items()).hasSize(1);
-    assertThat(Files.readString(cluster.node(node).folder().output())).contains("ALARM");
+    assertThat(Files.readString(cluster.node(node).folder().messages())).contains("ALARM");
     assertThat(cluster.send(node, cluster.tokens.operator(), "GET", "/metrics", "").body())
         .containsPattern("cenotaph_lapses_total\\S* 2")
         .contains("cenotaph_patrol_covered");

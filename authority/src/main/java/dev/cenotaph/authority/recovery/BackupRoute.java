@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.storage.Folders;
@@ -21,22 +24,28 @@ public final class BackupRoute implements Consumer<Routes> {
 
   private final NodeConfig config;
   private final Replication replication;
+  private final AuditLog audit;
 
-  public BackupRoute(NodeConfig config, Replication replication) {
+  public BackupRoute(NodeConfig config, Replication replication, AuditLog audit) {
+    this.audit = audit;
     this.config = config;
     this.replication = replication;
   }
 
   @Override
   public void accept(Routes routes) {
-    routes.post("/v1/backup", context -> Bodies.write(context, take()), Role.OPERATOR);
+    routes.post(
+        "/v1/backup",
+        context -> Bodies.write(context, take(Routes.caller(context).name())),
+        Role.OPERATOR);
   }
 
-  private synchronized Backup take() throws IOException {
+  private synchronized Backup take(String by) throws IOException {
     // The time comes first, so the backup holds all that was acknowledged by then.
     Archive.Manifest manifest = Archive.Manifest.now(config);
     catchUp(replication.fence());
     catchUp(replication.audit());
+    Calls.await(audit.record(Action.of("backup_requested", by).with("node", config.name())));
     Path data = Path.of(config.self().dataDir());
     // Snapshots are hard links, so they are taken on the data's own file system.
     Path snapshots = data.resolve("backing-up");

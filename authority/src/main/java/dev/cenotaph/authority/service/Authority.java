@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -53,6 +54,9 @@ public interface Authority {
 
   /** Tells a listener, which must not block, the highest erasure of each call acknowledged here. */
   void watchAcknowledgements(LongConsumer listener);
+
+  /** Hands a listener, which must not block, each call to erase as it is submitted. */
+  void watchEraseCalls(Consumer<CompletableFuture<?>> listener);
 
   /** Empty if no erasure has the id. */
   CompletableFuture<Optional<Erasure>> erasure(long id);

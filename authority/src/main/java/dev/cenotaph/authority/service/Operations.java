@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,7 @@ final class Operations implements Authority {
   private final Access access;
   private final CompletionWaits waits;
   private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<CompletableFuture<?>>> callListeners = new CopyOnWriteArrayList<>();
   private final Custodian custodian;
   private final Controls controls;
 
@@ -67,12 +69,13 @@ final class Operations implements Authority {
             .toList();
     Change.Builder request = Change.newBuilder().setBy(by);
     request.getEraseBuilder().setTicket(terms.ticket()).setDueAtMs(terms.dueAtMs());
-    return erase(request.build(), subjects, guessed)
-        .thenCompose(
-            results ->
-                results.stream().anyMatch(result -> result.getHeldRequest() != 0)
-                    ? controls.onceAudited(results)
-                    : CompletableFuture.completedFuture(results));
+    CompletableFuture<List<EraseResult>> judged = erase(request.build(), subjects, guessed);
+    callListeners.forEach(listener -> listener.accept(judged));
+    return judged.thenCompose(
+        results ->
+            results.stream().anyMatch(result -> result.getHeldRequest() != 0)
+                ? controls.onceAudited(results)
+                : CompletableFuture.completedFuture(results));
   }
 
   /** Tries the exact changes, and then again those that a guess kept from being judged. */
@@ -126,6 +129,11 @@ final class Operations implements Authority {
   @Override
   public void watchAcknowledgements(LongConsumer listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public void watchEraseCalls(Consumer<CompletableFuture<?>> listener) {
+    callListeners.add(listener);
   }
 
   @Override

@@ -201,6 +201,11 @@ public final class View {
     return known != null && known.hasRetired();
   }
 
+  /** How many stores have ever been registered. */
+  public int storeCount() {
+    return completion.registry().stores().size();
+  }
+
   public List<StoreStatus> stores() {
     return completion.registry().stores().stream().map(this::status).toList();
   }

@@ -65,7 +65,7 @@ public class RecoverCommand extends NodeCommand {
   }
 
   /** The name for the audit log. No node that could check the token is serving. */
-  private String operator(NodeConfig config) {
+  final String operator(NodeConfig config) {
     return SavedRoll.load(config)
         .authenticate("Bearer " + token(clusterFile()))
         .filter(grant -> grant.role() == Role.OPERATOR)

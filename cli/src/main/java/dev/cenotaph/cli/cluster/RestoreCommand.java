@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
@@ -43,7 +44,7 @@ public final class RestoreCommand extends RecoverCommand {
     LocalCluster cluster = withNodeStopped();
     BackupInfo backup;
     try {
-      backup = Restore.newest(cluster.layout().config(node));
+      backup = restore(cluster.layout().config(node));
     } catch (IllegalStateException e) {
       throw new Failure(Failure.Kind.REFUSED, e.getMessage());
     }
@@ -51,5 +52,14 @@ public final class RestoreCommand extends RecoverCommand {
         backup,
         "Restored %s from the backup of %s. \"cenotaph start %s\" starts it."
             .formatted(node, Instant.ofEpochMilli(backup.takenAtMs()), node));
+  }
+
+  /** A host's bundle holds no token, and whoever can write to its folders needs none. */
+  private BackupInfo restore(NodeConfig config) throws IOException {
+    String token = System.getenv().getOrDefault(TOKEN_VARIABLE, clusterFile().tokens().operator());
+    if (token.isEmpty()) {
+      return Restore.newest(config);
+    }
+    return Restore.newest(config, operator(config));
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.store.Store;
+import dev.cenotaph.store.actions.ActionAudit;
 import io.grpc.BindableService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -16,10 +17,12 @@ public final class StoreApi implements AutoCloseable {
 
   private final Store store;
   private final Requests requests;
+  private final ActionAudit actions;
   private final ExecutorService replies = threads("replies", 1);
   private final ExecutorService files = threads("transfers-%d", FILE_THREADS);
 
-  public StoreApi(Store store, Node node) {
+  public StoreApi(Store store, Node node, ActionAudit actions) {
+    this.actions = actions;
     this.store = store;
     requests = new Requests(store, node.config().self().shard(), node.meters());
   }
@@ -29,7 +32,7 @@ public final class StoreApi implements AutoCloseable {
   }
 
   public void routes(Routes routes) {
-    new StoreRoutes(store, requests).addTo(routes);
+    new StoreRoutes(store, requests, actions).addTo(routes);
   }
 
   @Override

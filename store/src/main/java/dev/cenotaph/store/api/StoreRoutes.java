@@ -12,7 +12,9 @@ import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.v1.NodeAction.Kind;
 import dev.cenotaph.store.Store;
+import dev.cenotaph.store.actions.ActionAudit;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -34,9 +36,11 @@ final class StoreRoutes {
 
   private final Store store;
   private final Requests requests;
+  private final ActionAudit actions;
   private final RowsJson rows;
 
-  StoreRoutes(Store store, Requests requests) {
+  StoreRoutes(Store store, Requests requests, ActionAudit actions) {
+    this.actions = actions;
     this.store = store;
     this.requests = requests;
     rows = new RowsJson(requests);
@@ -65,14 +69,26 @@ final class StoreRoutes {
     routes.get("/v1/status", call -> Bodies.write(call, store.status()), WRITER, OPERATOR, AUDITOR);
     routes.post(
         "/v1/backup",
-        call -> Answers.when(call, store.backup(), backup -> Bodies.write(call, backup)),
+        audited(
+            Kind.BACKUP,
+            call -> Answers.when(call, store.backup(), backup -> Bodies.write(call, backup))),
         OPERATOR);
     routes.post(
         "/v1/scrub",
-        call ->
-            Answers.when(call, store.scrub(), all -> Bodies.write(call, new Listing<>(all, null))),
+        audited(
+            Kind.SCRUB,
+            call ->
+                Answers.when(
+                    call, store.scrub(), all -> Bodies.write(call, new Listing<>(all, null)))),
         OPERATOR);
-    routes.post("/v1/accept-loss", this::acceptLoss, OPERATOR);
+    routes.post("/v1/accept-loss", audited(Kind.ACCEPT_LOSS, this::acceptLoss), OPERATOR);
+  }
+
+  private Handler audited(Kind kind, Handler action) {
+    return call -> {
+      actions.record(kind, Routes.caller(call).name());
+      action.handle(call);
+    };
   }
 
   private Handler page(Function<Context, Store.Query<Page>> query) {

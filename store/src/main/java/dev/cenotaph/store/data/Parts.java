@@ -7,6 +7,7 @@ import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.store.log.Staging;
 import java.io.IOException;
+import java.util.function.LongConsumer;
 
 /**
  * What lasts as long as a node's process, whatever becomes of its data folder.
@@ -20,7 +21,8 @@ public record Parts(
     Backups backups,
     Staging staging,
     Replayer.Counts counts,
-    Loop upkeep) {
+    Loop upkeep,
+    LongConsumer logSyncNanos) {
   public Identity identity() {
     return Identity.of(config);
   }

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 
 /**
  * The log's thread. It encodes all that is waiting straight into one buffer, and commits that with
@@ -27,6 +28,7 @@ final class GroupCommit implements Closeable {
   private final Appender appender;
   private final ValueFiles files;
   private final ChangeSink sink;
+  private final LongConsumer syncNanos;
   private final Queue<Append> waiting = new ConcurrentLinkedQueue<>();
   private final Thread thread = new Thread(this::run, "log");
   private volatile boolean closing;
@@ -39,7 +41,9 @@ final class GroupCommit implements Closeable {
   private long offset;
   private long fencePosition;
 
-  GroupCommit(Appender appender, long offset, ValueFiles files, ChangeSink sink) {
+  GroupCommit(
+      Appender appender, long offset, ValueFiles files, ChangeSink sink, LongConsumer syncNanos) {
+    this.syncNanos = syncNanos;
     this.appender = appender;
     this.offset = offset;
     this.files = files;
@@ -94,7 +98,9 @@ final class GroupCommit implements Closeable {
   }
 
   private void commit() throws IOException {
+    long began = System.nanoTime();
     appender.append(buffer, out.getTotalBytesWritten(), offset, fencePosition);
+    syncNanos.accept(System.nanoTime() - began);
     durableOffset = offset;
     // The engine's queue gets the records first, so that a read sent after an answer waits for
     // them.

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One log folder. It can be read once it is open, and written once it has {@link #begin begun}. */
@@ -31,6 +32,7 @@ public final class WriteLog implements Closeable {
   private final ValueFiles files;
   private volatile History history;
   private volatile @Nullable GroupCommit writer;
+  private LongConsumer syncNanos = nanos -> {};
 
   /** Opens a log, changing none of its records. */
   public WriteLog(Path folder) throws IOException {
@@ -77,6 +79,11 @@ public final class WriteLog implements Closeable {
     }
   }
 
+  /** Before {@link #begin}: who hears, on the log's thread, how long each frame's sync took. */
+  public void timeSyncs(LongConsumer nanos) {
+    syncNanos = nanos;
+  }
+
   /** Cuts off a torn write, starts a new epoch, and hands all later records to the sink. */
   public void begin(ChangeSink sink, long maxSegmentBytes) throws IOException {
     checkTail();
@@ -86,7 +93,7 @@ public final class WriteLog implements Closeable {
     History next = history.then(epoch, segments.start());
     next.write(folder);
     history = next;
-    writer = new GroupCommit(appender, tail.offset(), files, sink);
+    writer = new GroupCommit(appender, tail.offset(), files, sink, syncNanos);
   }
 
   /** Queues records, in the order of the calls. The caller bounds how many it has waiting. */

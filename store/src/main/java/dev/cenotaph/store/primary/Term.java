@@ -43,6 +43,7 @@ final class Term implements Closeable {
     }
     // The log counts this start before the authority can. One with a damaged end is left as it is.
     if (log != null && log.tailDamage() == null) {
+      log.timeSyncs(parts.logSyncNanos());
       log.begin(this::apply, parts.tuning().segmentBytes());
     }
     session = new Session(parts, new LogTrail(parts, this::soundLog));

@@ -46,7 +46,7 @@ final class ApiFixture implements AutoCloseable {
     Node node = Node.of(new NodeConfig(1, "s-0", map, "127.0.0.1", "", grants, null, null));
     engine = Engines.of(kind).open(folder);
     store = new ScriptedStore(spec, engine);
-    api = new StoreApi(store, node);
+    api = new StoreApi(store, node, (action, by) -> {});
     rpc = Servers.start(node.config(), node.grants(), List.of(api.service()));
     http = HttpServer.start(node, () -> true, api::routes);
   }

@@ -1,0 +1,135 @@
+package dev.cenotaph.authority;
+
+import com.google.common.base.Suppliers;
+import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.Catalog;
+import dev.cenotaph.authority.state.StateSource;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.core.Positions;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Meters of the erasures that are still owed. They are worked out on the thread that scrapes. */
+final class ErasureMeters {
+  private static final int STRETCH = 8192;
+
+  /** One scrape's gauges share one census, which reads every unconfirmed entry. */
+  private static final Duration CENSUS_LIFE = Duration.ofSeconds(2);
+
+  private static final class Census {
+    long partial;
+    long overdue;
+    long oldestMs;
+  }
+
+  private final StateSource state;
+  private final MeterRegistry meters;
+
+  private ErasureMeters(StateSource state, MeterRegistry meters) {
+    this.state = state;
+    this.meters = meters;
+  }
+
+  static void bind(Authority authority, StateSource state, MeterRegistry meters) {
+    ErasureMeters all = new ErasureMeters(state, meters);
+    Supplier<Census> census = Suppliers.memoizeWithExpiration(all::census, CENSUS_LIFE);
+    all.gauge(
+        "cenotaph.erasures.partial",
+        "Erasures that some store has yet to confirm",
+        () -> census.get().partial);
+    all.gauge(
+        "cenotaph.erasures.overdue",
+        "Partial erasures past their due date",
+        () -> census.get().overdue);
+    all.gauge(
+        "cenotaph.erasures.oldest.partial.seconds",
+        "Time since the oldest partial erasure was requested",
+        () -> census.get().oldestMs / 1000.0);
+    all.gauge(
+        "cenotaph.authority.ready",
+        "1 once this node has caught up",
+        () -> authority.ready() ? 1 : 0);
+    all.gauge(
+        "cenotaph.authority.leader",
+        "1 while this node leads the fence log",
+        () -> authority.controls().leads() ? 1 : 0);
+    Timer acknowledged =
+        Timer.builder("cenotaph.erase.acknowledgement")
+            .description("From a call to erase until it is acknowledged; a batch counts once")
+            .register(meters);
+    authority.watchEraseCalls(call -> all.time(call, acknowledged));
+    all.followRegistry();
+  }
+
+  private void time(CompletableFuture<?> call, Timer timer) {
+    Timer.Sample sample = Timer.start(meters);
+    call.thenRun(() -> sample.stop(timer));
+  }
+
+  /** Adds a gauge for each store once it is registered. */
+  private void followRegistry() {
+    AtomicLong known = new AtomicLong();
+    Runnable look =
+        () -> {
+          long stores = state.read(View::storeCount).orElse(0);
+          if (known.getAndSet(stores) != stores) {
+            stores().forEach(store -> addBacklog(store.name()));
+          }
+        };
+    state.watch(look);
+    look.run();
+  }
+
+  private void addBacklog(String store) {
+    Gauge.builder("cenotaph.store.backlog", () -> backlog(store))
+        .description("Entries of the fence log that the store's slowest node has yet to confirm")
+        .tag("store", store)
+        .register(meters);
+  }
+
+  private long backlog(String name) {
+    return stores().stream()
+        .filter(store -> store.name().equals(name) && store.retired() == null)
+        .flatMap(store -> store.nodes().stream())
+        .mapToLong(StoreStatus.NodeStatus::backlog)
+        .max()
+        .orElse(0);
+  }
+
+  private List<StoreStatus> stores() {
+    return state.read(View::stores).orElse(List.of());
+  }
+
+  private Census census() {
+    Census census = new Census();
+    long nowMs = System.currentTimeMillis();
+    Positions left = state.read(view -> view.catalog().unsettled()).orElse(Positions.NONE);
+    while (!left.isEmpty()) {
+      Positions stretch = left.lowest(STRETCH);
+      for (Catalog.Entry entry : state.read(view -> partial(view, stretch)).orElse(List.of())) {
+        census.partial++;
+        census.overdue += Terms.dueAtMs(entry.intent()) < nowMs ? 1 : 0;
+        census.oldestMs = Math.max(census.oldestMs, nowMs - entry.intent().getAtMs());
+      }
+      left = left.minus(stretch);
+    }
+    return census;
+  }
+
+  private static List<Catalog.Entry> partial(View view, Positions positions) {
+    Catalog catalog = view.catalog();
+    return catalog.entries(positions).stream().filter(one -> !catalog.isComplete(one)).toList();
+  }
+
+  private void gauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder(name, value).description(description).register(meters);
+  }
+}

@@ -1,0 +1,82 @@
+# Each runbook annotation names a section of docs/runbook.md.
+groups:
+  - name: cenotaph
+    rules:
+      - alert: CenotaphNodeDown
+        expr: up{job="cenotaph"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer", runbook: A store is down}
+      - alert: CenotaphStoreNotServing
+        expr: cenotaph_store_ready == 0 or cenotaph_node_serving == 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} runs but does not serve", runbook: A store is down}
+      - alert: CenotaphStoreDiverged
+        expr: cenotaph_node_diverged == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds fences that the authority lacks"
+          runbook: An authority machine is lost
+      - alert: CenotaphNoLeader
+        expr: max(cenotaph_authority_leader) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: No erasure can be acknowledged, runbook: An authority machine is lost}
+      - alert: CenotaphAuthorityNodeBehind
+        expr: cenotaph_authority_ready == 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has not caught up", runbook: An authority machine is lost}
+      - alert: CenotaphErasureOverdue
+        expr: max(cenotaph_erasures_overdue and on(instance) cenotaph_authority_leader == 1) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} partial erasures are past their due date", runbook: An erasure is stuck}
+      - alert: CenotaphErasureStuck
+        expr: max(cenotaph_erasures_oldest_partial_seconds and on(instance) cenotaph_authority_leader == 1) > 3600
+        labels: {severity: ticket}
+        annotations: {summary: An erasure has been partial for an hour, runbook: An erasure is stuck}
+      - alert: CenotaphSweepFailing
+        expr: max(cenotaph_alerts_open and on(instance) cenotaph_authority_leader == 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: A store keeps failing to sweep a subject, runbook: An erasure is stuck}
+      - alert: CenotaphBacklogLarge
+        expr: min by (store) (cenotaph_store_backlog) > 10000
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.store }} owes {{ $value }} confirmations", runbook: An erasure is stuck}
+      - alert: CenotaphErasedRowsCameBack
+        expr: min(delta(cenotaph_lapses_recorded[1h])) > 0
+        labels: {severity: page}
+        annotations: {summary: Rows of an erased subject were found; search the audit trail for type lapse}
+      - alert: CenotaphPurgeOverdue
+        expr: cenotaph_purge_overdue == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} holds erased bytes past its deadline"}
+      - alert: CenotaphRefusalsNotShipped
+        expr: cenotaph_audit_spool_bytes > 1e6
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} holds refusals that the audit log lacks"}
+      - alert: CenotaphReplicaNotFollowing
+        expr: cenotaph_replica_following == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not follow its primary"}
+      - alert: CenotaphAcknowledgementSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(cenotaph_erase_acknowledgement_seconds_bucket[10m]))) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: Erasures take over a second to acknowledge}
+      - alert: CenotaphBarrierSlow
+        expr: histogram_quantile(0.9, sum by (le, member) (rate(cenotaph_barrier_round_trip_seconds_bucket[10m]))) > 0.05
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Stores wait over 50 ms for {{ $labels.member }}"}
+      - alert: CenotaphLogSyncSlow
+        expr: histogram_quantile(0.99, rate(cenotaph_log_sync_seconds_bucket[10m])) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} takes over 100 ms to sync"}

@@ -1,0 +1,9 @@
+<included>
+  <logger name="dev.cenotaph" level="${CENOTAPH_LOG:-INFO}"/>
+  <!-- HttpServer reports Javalin's failures itself, in one line and without the request's path. -->
+  <logger name="io.javalin" level="OFF"/>
+  <!-- It warns at length about every dead peer. The authority logs changes of leader itself. -->
+  <logger name="org.apache.ratis.grpc" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+  <!-- It prints a stack trace for each answer to a caller that has given up. -->
+  <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+</included>
