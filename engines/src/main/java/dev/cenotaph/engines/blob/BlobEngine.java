@@ -34,10 +34,11 @@ public final class BlobEngine implements RowEngine {
   private final SubjectFolders folders;
   private final BlobReader reader;
   private final FileThreads threads = new FileThreads();
-  private final Unsynced unsynced = new Unsynced(threads);
+  private final Unsynced unsynced;
 
   public BlobEngine(Path folder) throws IOException {
     tree = BlobTree.open(folder);
+    unsynced = new Unsynced(folder, threads);
     folders = new SubjectFolders(tree);
     reader = new BlobReader(tree, folders);
     Files.deleteIfExists(tree.draft());
@@ -84,7 +85,7 @@ public final class BlobEngine implements RowEngine {
   public void snapshot(Path folder) throws IOException {
     flush();
     BlobTree copy = BlobTree.open(folder);
-    Unsynced made = new Unsynced(threads);
+    Unsynced made = new Unsynced(folder, threads);
     for (int bucket = 0; bucket < BlobTree.BUCKETS; bucket++) {
       for (String subject : tree.subjectsIn(bucket)) {
         Path to = Files.createDirectory(copy.folderOf(subject));

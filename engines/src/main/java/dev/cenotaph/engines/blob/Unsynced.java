@@ -13,9 +13,12 @@ final class Unsynced {
   private static final int MAX_PATHS = 200_000;
 
   private final Set<Path> paths = ConcurrentHashMap.newKeySet();
+  private final Path root;
   private final FileThreads threads;
 
-  Unsynced(FileThreads threads) {
+  /** All its paths must be on the file system of {@code root}. */
+  Unsynced(Path root, FileThreads threads) {
+    this.root = root;
     this.threads = threads;
   }
 
@@ -34,7 +37,11 @@ final class Unsynced {
   synchronized void sync() throws IOException {
     List<Path> due = List.copyOf(paths);
     due.forEach(paths::remove);
-    threads.forEach(due, Unsynced::syncOrParent);
+    if (due.size() > DurableFiles.MOST_SINGLE_SYNCS) {
+      DurableFiles.syncFileSystem(root);
+    } else {
+      threads.forEach(due, Unsynced::syncOrParent);
+    }
   }
 
   /** If a path has gone meanwhile, what must last is its absence. */

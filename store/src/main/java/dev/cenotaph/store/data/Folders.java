@@ -48,8 +48,13 @@ public final class Folders {
 
   /** In parallel, so that the file system can commit many small files together. */
   static void sync(Path folder) throws IOException {
+    List<Path> paths = walk(folder);
+    if (paths.size() > DurableFiles.MOST_SINGLE_SYNCS) {
+      DurableFiles.syncFileSystem(folder);
+      return;
+    }
     try {
-      walk(folder).parallelStream().forEach(path -> Io.run(() -> DurableFiles.sync(path)));
+      paths.parallelStream().forEach(path -> Io.run(() -> DurableFiles.sync(path)));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
