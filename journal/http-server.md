@@ -11,3 +11,8 @@ body in good order, which reads as a complete, shorter export, so the connection
 
 The first version gave Jetty's thread pool a bounded queue. Jetty warns against that at every start.
 The bound is now on connections (4,096), each of which has one request at a time.
+
+That limit at first closed the port for good. The connector had no acceptor thread, to save one in
+each process. In that mode Jetty stops and resumes accepting through its selector, and resuming failed
+with "Unable to register OP_ACCEPT" on a closed channel. A fault run met it: a replica that served gRPC
+never answered `/readyz` again. A test with a limit of 8 failed within 2 s, and passes with one acceptor.

@@ -36,10 +36,11 @@ final class Connectors {
     http.setUriCompliance(IDS_AS_TEXT);
     // The cache would otherwise hand back an earlier token that differs only in letter case.
     http.setHeaderCacheCaseSensitive(true);
+    // With no acceptor thread, Jetty closes the port for good on reaching the connection limit.
     ServerConnector connector =
         new ServerConnector(
             server,
-            /* acceptors= */ 0,
+            /* acceptors= */ 1,
             /* selectors= */ 1,
             AbstractConnectionFactory.getFactories(
                 config.tls() == null ? null : tls(config.tls()), new HttpConnectionFactory(http)));

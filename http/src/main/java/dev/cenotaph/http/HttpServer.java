@@ -38,10 +38,16 @@ public final class HttpServer implements AutoCloseable {
    */
   public static HttpServer start(Node node, BooleanSupplier serving, Consumer<Routes> api)
       throws IOException {
+    return start(node, serving, api, MAX_CONNECTIONS);
+  }
+
+  static HttpServer start(
+      Node node, BooleanSupplier serving, Consumer<Routes> api, int maxConnections)
+      throws IOException {
     Javalin javalin =
         Javalin.create(
             config -> {
-              tune(config, node);
+              tune(config, node, maxConnections);
               Routes routes = new Routes(config.routes, node.grants());
               Problems.install(config, routes);
               config.routes.get("/readyz", context -> readiness(context, node, serving));
@@ -66,7 +72,7 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private static void tune(JavalinConfig config, Node node) {
+  private static void tune(JavalinConfig config, Node node, int maxConnections) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
@@ -78,7 +84,7 @@ public final class HttpServer implements AutoCloseable {
     config.jetty.threadPool = threads;
     config.jetty.addConnector((server, http) -> Connectors.create(node.config(), server, http));
     config.jetty.modifyServer(
-        server -> server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server)));
+        server -> server.addBean(new NetworkConnectionLimit(maxConnections, server)));
     config.jetty.modifyServletContextHandler(
         context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
   }

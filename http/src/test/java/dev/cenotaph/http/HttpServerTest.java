@@ -25,6 +25,8 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -84,6 +86,29 @@ class HttpServerTest {
   @AfterAll
   void stop() {
     server.close();
+  }
+
+  @Test
+  void thePortStaysOpenWhileConnectionsComeAndGoAtTheLimit() throws IOException {
+    try (HttpServer full = HttpServer.start(node(0), () -> true, routes -> {}, 8)) {
+      Deque<Socket> open = new ArrayDeque<>();
+      for (int i = 0; i < 2000; i++) {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), full.port());
+        socket.setSoTimeout(60_000);
+        socket
+            .getOutputStream()
+            .write("GET /readyz HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
+        while (open.size() > 8 || (i % 50 == 0 && !open.isEmpty())) {
+          try (Socket oldest = open.remove()) {
+            assertThat(oldest.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+          }
+        }
+        open.add(socket);
+      }
+      for (Socket socket : open) {
+        socket.close();
+      }
+    }
   }
 
   @ParameterizedTest
