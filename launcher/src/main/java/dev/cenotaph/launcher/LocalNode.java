@@ -145,6 +145,8 @@ public final class LocalNode {
     if (probe instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(tls.get());
     }
+    // An error body is never read, so a connection that was kept alive would leak at each poll.
+    probe.setRequestProperty("Connection", "close");
     probe.setConnectTimeout(PROBE_TIMEOUT_MS);
     probe.setReadTimeout(PROBE_TIMEOUT_MS);
     return probe;
