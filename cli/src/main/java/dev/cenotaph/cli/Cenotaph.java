@@ -26,6 +26,7 @@ import dev.cenotaph.cli.operator.PurgeCommand;
 import dev.cenotaph.cli.operator.RecheckCommand;
 import dev.cenotaph.cli.operator.ReopenCommand;
 import dev.cenotaph.cli.operator.StatusCommand;
+import dev.cenotaph.cli.postgres.PostgresCommand;
 import dev.cenotaph.cli.proof.AuditExportCommand;
 import dev.cenotaph.cli.proof.CertificateCommand;
 import dev.cenotaph.cli.proof.CheckpointCommand;
@@ -80,6 +81,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AuditExportCommand.class,
       CheckpointCommand.class,
       CompletionCommand.class,
+      PostgresCommand.class,
       BenchCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",

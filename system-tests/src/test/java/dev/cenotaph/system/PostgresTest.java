@@ -1,0 +1,100 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.client.PostgresFence;
+import dev.cenotaph.postgres.Bank;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A PostgreSQL store as operators and apps use it. */
+class PostgresTest {
+  @Test
+  void fromExportToPurgeAndADeadAgent(@TempDir Path dir) throws Exception {
+    try (PostgresStage stage = new PostgresStage(dir);
+        Connection app = stage.server.connect("app")) {
+      sql(app, Bank.customer("ann", 1500) + ";" + Bank.customer("bo", 3));
+      TestCluster cluster = stage.cluster;
+      assertThat(cluster.look("/v1/subjects/ann/export").expect(200).body()).hasLineCount(1502);
+      assertThat(cluster.look("/v1/subjects/ann/preview").json().at("/stores/bank/rows").asLong())
+          .isEqualTo(1502);
+
+      String id = eraseBeneathAnOpenTransaction(stage, app);
+      patrolAndPurge(stage, id);
+      confirmNothingWhileBroken(stage);
+      closeWhenTheAgentDies(stage, app);
+    }
+  }
+
+  private static String eraseBeneathAnOpenTransaction(PostgresStage stage, Connection app)
+      throws Exception {
+    TestCluster cluster = stage.cluster;
+    sql(app, "BEGIN; INSERT INTO notes VALUES ('ann', 'late')");
+    String id = cluster.erase("ann");
+    soon().until(() -> cluster.erasure(id).toString().contains("Waiting for process"));
+    sql(app, "COMMIT");
+    assertThat(sql(app, Bank.count("ann"))).containsExactly("0");
+    cluster.awaitComplete(id);
+    assertThat(stage.server.sql(Bank.count("ann"))).containsExactly("0");
+
+    assertState(PostgresFence.REFUSED, () -> sql(app, "INSERT INTO notes VALUES ('ann', 'x')"));
+    soon().until(() -> cluster.audit("ann", "write_refused").size() == 1);
+    return id;
+  }
+
+  private static void patrolAndPurge(PostgresStage stage, String id) throws Exception {
+    TestCluster cluster = stage.cluster;
+    stage.server.sql(
+        """
+        BEGIN; ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph; INSERT INTO notes VALUES ('ann', 'x');
+        ALTER TABLE notes ENABLE ALWAYS TRIGGER zzz_cenotaph; COMMIT""");
+    cluster.operate("POST", "/v1/subjects/ann/recheck", Map.of());
+    soon().until(() -> cluster.count(PostgresStage.NODE, "ann") == 0);
+    cluster.awaitComplete(id);
+
+    cluster.operate("POST", "/v1/purge", Map.of());
+    soon().until(() -> cluster.erasure(id).at("/stores/bank/purged_at").isTextual());
+  }
+
+  private static void confirmNothingWhileBroken(PostgresStage stage) throws Exception {
+    stage.server.sql("ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph");
+    String id = stage.cluster.erase("cy");
+    soon().until(() -> stage.cluster.erasure(id).toString().contains("The fence is broken"));
+    assertThat(stage.cluster.erasure(id).get("state").asText()).isEqualTo("partial");
+
+    stage.server.sql("ALTER TABLE notes ENABLE ALWAYS TRIGGER zzz_cenotaph");
+    stage.cluster.awaitComplete(id);
+  }
+
+  private static void closeWhenTheAgentDies(PostgresStage stage, Connection app) throws Exception {
+    TestCluster cluster = stage.cluster;
+    try (CenotaphClient client = cluster.client(cluster.tokens.writer())) {
+      PostgresFence.pass(client.store("bank"), "bo", app);
+      stage.killAgent();
+      assertState(
+          PostgresFence.UNVERIFIED, () -> PostgresFence.pass(client.store("bank"), "bo", app));
+    }
+    String id = cluster.erase("bo");
+    assertState(PostgresFence.UNVERIFIED, () -> sql(app, "INSERT INTO notes VALUES ('bo', 'x')"));
+    assertState(
+        PostgresFence.UNVERIFIED, () -> sql(app, "INSERT INTO notes VALUES ('no id', 'x')"));
+    assertState(PostgresFence.UNVERIFIED, () -> sql(app, Bank.count("bo")));
+
+    stage.startAgent();
+    cluster.awaitComplete(id);
+    soon().until(() -> cluster.audit("bo", "write_refused").size() == 1);
+    soon().until(() -> cluster.audit("invalid:no+id", "write_refused").size() == 1);
+  }
+
+  private static void assertState(String state, ThrowingCallable call) {
+    assertThatThrownBy(call).hasFieldOrPropertyWithValue("SQLState", state);
+  }
+}
