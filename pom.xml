@@ -25,6 +25,8 @@
     <module>participant-contract</module>
     <module>agent</module>
     <module>postgres</module>
+    <module>redis</module>
+    <module>examples/notes</module>
     <module>engines</module>
     <module>store</module>
     <module>authority</module>

@@ -32,6 +32,16 @@
     </dependency>
     <dependency>
       <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-redis</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-agent</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-authority</artifactId>
       <version>${project.version}</version>
     </dependency>
