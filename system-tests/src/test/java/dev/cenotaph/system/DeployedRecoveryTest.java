@@ -59,7 +59,7 @@ class DeployedRecoveryTest {
       Hosts.command(operator, 0, hosts.home(0), restore);
 
       assertThat(hosts.run(0, office, "audit", "ann")).contains("by=operator");
-      assertThat(hosts.run(0, office, "audit", "bo")).contains("by=(unknown: recovered)");
+      assertThat(hosts.run(0, office, "audit", "bo")).contains("by=\"(unknown: recovered)\"");
       soon().until(() -> hosts.run(0, office, "status", "bo", "--json").contains("\"complete\""));
     }
   }
