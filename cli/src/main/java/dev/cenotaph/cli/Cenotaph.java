@@ -33,6 +33,7 @@ import dev.cenotaph.cli.proof.CheckpointCommand;
 import dev.cenotaph.cli.proof.PublicKeyCommand;
 import dev.cenotaph.cli.proof.RotateKeyCommand;
 import dev.cenotaph.cli.proof.VerifyCommand;
+import dev.cenotaph.cli.redis.RedisCommand;
 import dev.cenotaph.cli.remote.Failure;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -59,6 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RecoverCommand.class,
       ScrubCommand.class,
       AcceptLossCommand.class,
+      RedisCommand.class,
       EraseCommand.class,
       StatusCommand.class,
       ExportCommand.class,
