@@ -39,7 +39,8 @@ public final class TestServer implements AutoCloseable {
 
   private TestServer(Path programs) throws IOException {
     this.programs = programs;
-    folder = Files.createTempDirectory("postgres");
+    // The server's user may not be allowed into this JVM's own temporary folder.
+    folder = Files.createTempDirectory(Path.of("/tmp"), "postgres");
     port = freePort();
     if (ROOT) {
       Files.setOwner(
