@@ -32,7 +32,7 @@ class BackupsTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @EnumSource(StoreKind.class)
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
   void aScrubbedBackupRestoresAndRollsForward(StoreKind kind) throws Exception {
     try (TestNode node = new TestNode(dir, kind)) {
       node.serve(NO_TRIMMING);

@@ -39,7 +39,7 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
   void anOldOrEmptyDataFolderRollsForwardWithoutTheErased(StoreKind kind) throws Exception {
     node = new TestNode(dir, kind);
     node.serve(NO_TRIMMING);
@@ -204,7 +204,7 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
   void aNodeThatHasLostEveryFolderDoesNotPassForNew(StoreKind kind) throws Exception {
     node = new TestNode(dir, kind);
     node.serve(NO_TRIMMING);

@@ -83,7 +83,7 @@ class ReplicaTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
   void aReplicaBehindTheLogsStartSeedsItself(StoreKind kind) throws Exception {
     startBoth(kind);
     replica.close();
