@@ -118,6 +118,7 @@ function showConsole(me) {
   );
   app.replaceChildren(h("div", { class: "shell" }, side, h("main", null, trouble, content)));
   addEventListener("hashchange", route, { signal });
+  addEventListener("hashchange", pulse.refresh, { signal });
   addEventListener("token-refused", () => signOut(REFUSED), { signal });
   route();
 }

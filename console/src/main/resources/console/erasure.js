@@ -31,7 +31,10 @@ const STORE_COLUMNS = [
   column("Status", storeStatus),
   numeric("Rows removed", (s) => s.rows_removed),
   numeric("Attempts", (s) => s.attempts),
-  column("Last error", (s) => s.last_error),
+  column(
+    "Last error",
+    (s) => s.last_error ?? (s.pending && s.attempts === 0 && muted("no report yet")),
+  ),
   column("Next retry", (s) => s.pending && relative(s.retry_at)),
   column("Bytes purged", (s) => relative(s.purged_at) ?? muted("not yet")),
 ];
@@ -101,7 +104,7 @@ function summary(erasure, stores) {
   const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${count(rows, "row")} removed`;
   return card(
     null,
-    row(h("h2", null, code(erasure.subject)), stateBadge(erasure.state)),
+    row(h("h2", { class: "subject" }, code(erasure.subject)), stateBadge(erasure.state)),
     h("div", { role: "status", class: "stack" }, verdict(erasure, stores)),
     stores.length > 0 &&
       h(

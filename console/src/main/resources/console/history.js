@@ -65,7 +65,7 @@ export function refusedWrites(erasure, trail) {
   const refusals = trail.items.filter(
     (event) => isRefusal(event) && event.expected_generation === erasure.generation,
   );
-  const all = auditLink("All of this subject's", {
+  const all = auditLink("See all in the audit trail", {
     subject: erasure.subject,
     type: "write_refused",
   });

@@ -45,7 +45,7 @@ export function storesPage({ signal, operator, pulse }) {
     const columns = [
       column("Store", (s) => [
         h("strong", null, s.name),
-        muted(s.kind ?? "", ", ", count(s.nodes.length, "node")),
+        muted(s.kind, s.nodes.length > 1 && ` × ${s.nodes.length}`),
       ]),
       column("Health", health),
       numeric("Backlog", (s) => s.backlog),

@@ -21,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,42 @@ class CenotaphTest {
     Files.writeString(ids, "f1\nf2\nf1\n");
     assertThat(run("erase", "--file", ids.toString(), "--yes", "--json").expect(0).out())
         .hasLineCount(2);
+  }
+
+  @Test
+  void aSpreadsheetGetsAResultForEachLineAndOurOwnListIsSafeToSendAgain() throws Exception {
+    String many =
+        IntStream.range(0, 300).mapToObj(i -> "x;s-" + i + "\r\n").collect(Collectors.joining());
+    Path ids =
+        Files.writeString(
+            dir.resolve("ids.csv"),
+            "Our list\r\nName;SUBJECT\r\nA;007\r\nB;=A1\r\nA;007\r\n" + many);
+    Path report = dir.resolve("report.csv");
+    assertThat(answering("n\n", "erase", "--file", ids.toString()).expect(4).out())
+        .contains("302 found nowhere");
+
+    run("stop", "files-0").expect(0);
+    run("erase", "--file", ids.toString(), "-y", "--ticket", "S", "--report", report.toString())
+        .expect(0);
+    run("start", "files-0", "--wait").expect(0);
+    assertThat(report)
+        .content()
+        .hasLineCount(304)
+        .contains("\"4\",\"'=A1\",\"new\"", "\"5\",\"'007\",\"repeat\"", "files")
+        .doesNotContain("complete");
+
+    Files.writeString(ids, run("erasures", "--ticket", "S", "--csv").expect(0).out());
+    assertThat(run("erase", "--file", ids.toString(), "-y", "--wait", "--json").expect(0).out())
+        .hasLineCount(302)
+        .contains("\"007\"", "\"=A1\"")
+        .doesNotContain("\"new\"", "partial");
+  }
+
+  @Test
+  void aHeldSubjectIsReportedAsNotErased() throws Exception {
+    run("hold", "place", "h-1", "--reason", "Court order").expect(0);
+    assertThat(run("erase", "h-1", "h-2", "--yes", "--wait").expect(6).out())
+        .contains("h-1 is held", "h-2 is complete");
   }
 
   @Test

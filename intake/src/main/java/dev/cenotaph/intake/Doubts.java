@@ -33,6 +33,7 @@ final class Doubts {
           new Rule(
               "#+|#(n/a|ref!|value!|name\\?|num!|null!|div/0!)|n/a|null|none|nan|-+",
               "stands for a missing value; enter the id or delete the line"),
+          new Rule("```.*|[=*_~.]{3,}", "looks like a border around the list; delete the line"),
           new Rule(
               "'[\\d=+@-].*",
               "starts with an apostrophe, which may only be a spreadsheet's mark for text"),

@@ -70,6 +70,7 @@ class SubjectFileTest {
         arguments("subject\n1042.0", 2, "reformatted"),
         arguments("subject\n3-Mar", 2, "date"),
         arguments("subject\n#N/A", 2, "missing"),
+        arguments("```csv\nsubject,n\na,1\n```", 4, "border"),
         arguments("subject\n'007", 2, "apostrophe"),
         arguments("subject\n4000123412341230", 2, "15th"),
         arguments("customer_id\nann\nbob", 1, "heading"),

@@ -3,7 +3,12 @@ package dev.cenotaph.cli.controls;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.intake.SafeCsv;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +22,18 @@ import picocli.CommandLine.Option;
       "  cenotaph erasures --counts --dir run"
     })
 public final class ErasuresCommand extends ListCommand {
+  private static final long DEFAULT_LIMIT = 100;
+  private static final List<String> CSV_COLUMNS =
+      List.of(
+          "subject",
+          "erasure_id",
+          "state",
+          "pending_stores",
+          "ticket",
+          "requested_by",
+          "requested_at",
+          "due_at");
+
   @Option(
       names = "--state",
       paramLabel = "S",
@@ -39,14 +56,18 @@ public final class ErasuresCommand extends ListCommand {
   @Nullable Long newerThanS;
 
   @Option(names = "--limit", paramLabel = "N", description = "Show at most N. Default: 100.")
-  long limit = 100;
+  @Nullable Long limit;
+
+  @Option(names = "--csv", description = "Print all that match as CSV, which erase --file reads.")
+  boolean csv;
 
   @Option(names = "--counts", description = "Count all of them by state instead.")
   boolean counts;
 
   @Override
   protected void run() throws IOException {
-    checkArgument(limit >= 1, "--limit must be 1 or more");
+    checkArgument(limit == null || limit >= 1, "--limit must be 1 or more");
+    checkArgument(!csv || !(json || counts), "--csv goes with neither --json nor --counts");
     String filter =
         query(
             "state",
@@ -73,10 +94,12 @@ public final class ErasuresCommand extends ListCommand {
                   all.get("held"),
                   all.get("cancelled"),
                   all.get("at_risk")));
+    } else if (csv) {
+      export("/v1/erasures" + filter);
     } else {
       list(
           "/v1/erasures" + filter,
-          limit,
+          Objects.requireNonNullElse(limit, DEFAULT_LIMIT),
           "id",
           "subject",
           "state",
@@ -86,5 +109,26 @@ public final class ErasuresCommand extends ListCommand {
           "pending_stores",
           "hold_reasons");
     }
+  }
+
+  private void export(String path) throws IOException {
+    SafeCsv out = new SafeCsv(remarks(), CSV_COLUMNS);
+    httpApi()
+        .list(
+            path,
+            Objects.requireNonNullElse(limit, Long.MAX_VALUE),
+            item -> Io.run(() -> out.row(cells(item))));
+    remarks().flush();
+  }
+
+  private static List<String> cells(JsonNode item) {
+    return CSV_COLUMNS.stream()
+        .map(column -> item.path(column.equals("erasure_id") ? "id" : column))
+        .map(
+            value ->
+                value.isArray()
+                    ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(" "))
+                    : value.asText(""))
+        .toList();
   }
 }

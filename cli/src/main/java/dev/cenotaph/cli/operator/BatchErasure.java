@@ -1,21 +1,29 @@
 package dev.cenotaph.cli.operator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.HeldException;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Erases a batch, waits for the stores, and finds out how each subject stands. */
@@ -60,11 +68,7 @@ final class BatchErasure {
   void await(@Nullable Integer timeoutS) throws InterruptedException, ExecutionException {
     CompletableFuture<?> all =
         CompletableFuture.allOf(
-            answers.stream()
-                .map(EraseResult::getErasureId)
-                .filter(id -> id != 0)
-                .map(authority::awaitComplete)
-                .toArray(CompletableFuture<?>[]::new));
+            started().map(authority::awaitComplete).toArray(CompletableFuture<?>[]::new));
     if (timeoutS != null) {
       all.completeOnTimeout(null, timeoutS, TimeUnit.SECONDS);
     }
@@ -77,20 +81,43 @@ final class BatchErasure {
     }
   }
 
-  void report(Consumer<Verdict> verdicts) {
-    int next = 0;
-    for (List<EraseResult> window : Lists.partition(answers, LOOK_UPS_AT_ONCE)) {
-      for (CompletableFuture<List<String>> pending : window.stream().map(this::pending).toList()) {
-        String subject = subjects.get(next);
-        verdicts.accept(
-            Verdict.of(subject, answers.get(next++), pending.join(), batch.linesOf(subject)));
-      }
+  void report(HttpApi api, Consumer<Verdict> verdicts) throws IOException {
+    Map<Long, List<String>> pending =
+        answers.size() <= LOOK_UPS_AT_ONCE ? pendingByLookUp() : pendingByListing(api);
+    for (int i = 0; i < answers.size(); i++) {
+      String subject = subjects.get(i);
+      EraseResult answer = answers.get(i);
+      List<String> stores = pending.getOrDefault(answer.getErasureId(), List.of());
+      verdicts.accept(Verdict.of(subject, answer, stores, batch.linesOf(subject)));
     }
   }
 
-  private CompletableFuture<List<String>> pending(EraseResult answer) {
-    return answer.getErasureId() == 0
-        ? CompletableFuture.completedFuture(List.of())
-        : authority.erasure(answer.getErasureId()).thenApply(Erasure::getPendingStoresList);
+  private Map<Long, List<String>> pendingByLookUp() {
+    List<CompletableFuture<Erasure>> asked = started().map(authority::erasure).toList();
+    return asked.stream()
+        .map(CompletableFuture::join)
+        .collect(Collectors.toMap(Erasure::getId, Erasure::getPendingStoresList));
+  }
+
+  /** One call covers a thousand, and an acknowledged erasure that is not listed is complete. */
+  private Map<Long, List<String>> pendingByListing(HttpApi api) throws IOException {
+    Set<Long> ours = started().collect(Collectors.toSet());
+    Map<Long, List<String>> pending = new HashMap<>();
+    api.list(
+        "/v1/erasures?state=partial",
+        Long.MAX_VALUE,
+        item -> {
+          long id = item.path("id").asLong();
+          if (ours.contains(id)) {
+            pending.put(
+                id, item.path("pending_stores").valueStream().map(JsonNode::asText).toList());
+          }
+        });
+    return pending;
+  }
+
+  /** The ids of the erasures, which held requests do not have. */
+  private Stream<Long> started() {
+    return answers.stream().map(EraseResult::getErasureId).filter(id -> id != 0);
   }
 }

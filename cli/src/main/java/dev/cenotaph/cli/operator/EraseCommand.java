@@ -159,9 +159,10 @@ public final class EraseCommand extends ClusterCommand {
     return counts;
   }
 
-  private void conclude(BatchErasure erasure, SafeCsv csv) {
+  private void conclude(BatchErasure erasure, SafeCsv csv) throws IOException {
     Multiset<String> states = HashMultiset.create();
     erasure.report(
+        httpApi(),
         verdict -> {
           states.add(verdict.state());
           print(verdict, verdict.describe());
