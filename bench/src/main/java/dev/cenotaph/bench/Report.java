@@ -78,6 +78,7 @@ final class Report {
     put("confirm_p99_ms_by_store", p99ByStore(run, run.meters.confirmsByStore));
     put("exports_answered", run.meters.exportsAnswered.sum());
     put("partials_seen", run.meters.partialsSeen.sum());
+    put("purges_seen", run.meters.purgesSeen.sum());
   }
 
   void addRecoveries(List<Recovery> recoveries) {

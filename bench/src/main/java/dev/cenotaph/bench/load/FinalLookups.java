@@ -70,6 +70,7 @@ public record FinalLookups(Run run, Clients clients, Probes probes, Operator ope
   private void record(int subject, int store, Erasure erasure) {
     StoreProgress progress =
         erasure.getStoresOrDefault(run.stores.name(store), StoreProgress.getDefaultInstance());
+    run.meters.purgesSeen.add(progress.getPurgedAtMs() == 0 ? 0 : 1);
     long requestedAtMs = erasure.getRequestedAtMs();
     if (progress.getVerifiedAtMs() != 0
         && run.clock.us(Instant.ofEpochMilli(requestedAtMs + 1)) >= run.clock.atUs(0)) {

@@ -35,6 +35,7 @@ public final class Meters {
   public final LongAdder auditPending = new LongAdder();
   public final LongAdder exportsAnswered = new LongAdder();
   public final LongAdder partialsSeen = new LongAdder();
+  public final LongAdder purgesSeen = new LongAdder();
 
   /** The writes to some nodes that were due from one time until the window is closed. */
   public static final class Window {
