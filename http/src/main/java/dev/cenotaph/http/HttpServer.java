@@ -57,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
                   context -> context.contentType(PROMETHEUS_TEXT).result(node.meters().scrape()),
                   Role.OPERATOR,
                   Role.AUDITOR);
+              ApiDescription.addTo(routes);
               api.accept(routes);
             });
     try {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -30,6 +31,7 @@ public final class Routes {
 
   private final RoutesConfig routes;
   private final Grants grants;
+  private final List<String> guarded = new CopyOnWriteArrayList<>();
 
   Routes(RoutesConfig routes, Grants grants) {
     this.routes = routes;
@@ -75,7 +77,13 @@ public final class Routes {
     }
   }
 
+  /** Every call that takes a token, as its method and path. */
+  List<String> guarded() {
+    return List.copyOf(guarded);
+  }
+
   private void add(HandlerType method, String path, Handler handler, Role... roles) {
+    guarded.add(method.name() + " " + path);
     List<Role> allowed = List.of(roles);
     String names =
         Arrays.stream(roles)

@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
   /** Far above what any step needs, so that a slow machine does not fail a test. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  record Answer(int status, String body) {
+  record Answer(int status, String body, String contentType) {
     JsonNode json() {
       return Io.call(() -> Json.MAPPER.readTree(body));
     }
@@ -123,9 +123,12 @@ final class TestCluster implements AutoCloseable {
     try {
       HttpResponse<String> response =
           http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-      return new Answer(response.statusCode(), response.body());
+      return new Answer(
+          response.statusCode(),
+          response.body(),
+          response.headers().firstValue("Content-Type").orElse(""));
     } catch (IOException | InterruptedException e) {
-      return new Answer(0, e.toString());
+      return new Answer(0, e.toString(), "");
     }
   }
 

@@ -1,0 +1,1387 @@
+openapi: "3.1.0"
+info:
+  title: Cenotaph
+  version: "0.1.0"
+  description: "An operation's tags say which kind of node serves it, and its security which roles may call it. Follow next until it is null; a page may be short or empty before then."
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+tags:
+  - {name: authority, description: Served by any authority node}
+  - {name: store, description: Served by a built-in store's node}
+paths:
+  /readyz:
+    get:
+      operationId: ready
+      tags: [authority, store]
+      summary: Whether the node serves
+      security: []
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, cluster_id]
+                additionalProperties: false
+                properties:
+                  node: {type: string}
+                  cluster_id: {type: string}
+        "503": {$ref: "#/components/responses/Problem", description: It does not serve}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [authority, store]
+      summary: Prometheus metrics
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200": {description: Done, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /openapi.yaml:
+    get:
+      operationId: openApi
+      tags: [authority, store]
+      summary: This file
+      security: []
+      responses:
+        "200": {description: Done, content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/routes:
+    get:
+      operationId: listRoutes
+      tags: [authority, store]
+      summary: The calls with a token that this node serves
+      security: [{token: [operator]}, {token: [auditor]}, {token: [writer]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {type: string}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    post:
+      operationId: backUp
+      tags: [authority, store]
+      summary: Take an online backup on this node
+      security: [{token: [operator]}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures:
+    post:
+      operationId: erase
+      tags: [authority]
+      summary: "Erase a subject; asking again gives the same erasure"
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subject]
+              additionalProperties: false
+              properties:
+                subject: {$ref: "#/components/schemas/Id"}
+                expected_generation: {type: integer}
+                ticket: {type: string}
+                due_at: {type: string, format: date-time}
+      responses:
+        "202":
+          description: Acknowledged
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
+        "409": {$ref: "#/components/responses/Problem", description: The expected generation is wrong}
+        "423":
+          $ref: "#/components/responses/Problem"
+          description: "Saved but not erased, because of a legal hold"
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: "The outcome is unknown; asking again is safe"
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listErasures
+      tags: [authority]
+      summary: "Held requests, then erasures, newest first"
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [partial, complete, held, cancelled]}}
+        - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: ticket, in: query, schema: {type: string}}
+        - {name: at_risk, in: query, schema: {type: boolean}}
+        - {name: older_than_s, in: query, schema: {type: integer}}
+        - {name: newer_than_s, in: query, schema: {type: integer}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/ErasureSummary"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/batch:
+    post:
+      operationId: eraseBatch
+      tags: [authority]
+      summary: "Erase up to 10,000 subjects; if one id is bad, none is erased"
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subjects]
+              additionalProperties: false
+              properties:
+                subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
+                ticket: {type: string}
+                due_at: {type: string, format: date-time}
+      responses:
+        "202":
+          description: All are acknowledged
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+                  next: {type: [string, "null"]}
+        "207":
+          description: Some are held
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/counts:
+    get:
+      operationId: countErasures
+      tags: [authority]
+      summary: How many erasures are in each state
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partial, complete, held, cancelled, at_risk]
+                additionalProperties: false
+                properties:
+                  partial: {type: integer}
+                  complete: {type: integer}
+                  held: {type: integer}
+                  cancelled: {type: integer}
+                  at_risk: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}:
+    get:
+      operationId: getErasure
+      tags: [authority]
+      summary: One erasure or held request
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        "404": {$ref: "#/components/responses/Problem", description: There is none}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/cancel:
+    post:
+      operationId: cancelErasure
+      tags: [authority]
+      summary: Cancel a held request
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/retry:
+    post:
+      operationId: retryErasure
+      tags: [authority]
+      summary: Retry the pending stores now
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "202":
+          description: Asked
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stores]
+                additionalProperties: false
+                properties:
+                  stores: {type: array, items: {type: string}}
+        "409": {$ref: "#/components/responses/Problem", description: It is not partial}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/certificate:
+    get:
+      operationId: getCertificate
+      tags: [authority]
+      summary: The signed certificate
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: format, in: query, schema: {type: string, enum: [json, html]}}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}, text/html: {}}
+        "409": {$ref: "#/components/responses/Problem", description: It is partial}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}:
+    get:
+      operationId: getSubject
+      tags: [authority]
+      summary: A subject's generation
+      security: [{token: [operator]}, {token: [auditor]}, {token: [writer]}]
+      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subject"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/reopen:
+    post:
+      operationId: reopen
+      tags: [authority]
+      summary: Make an erased subject live under a new generation
+      security: [{token: [operator]}]
+      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                expected_generation: {type: integer}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subject"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: Its erasure is not complete}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/preview:
+    get:
+      operationId: preview
+      tags: [authority]
+      summary: "Rows per store, before erasing"
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/previews:
+    post:
+      operationId: previewBatch
+      tags: [authority]
+      summary: "Preview up to 1,000 subjects"
+      security: [{token: [operator]}, {token: [auditor]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subjects]
+              additionalProperties: false
+              properties:
+                subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Preview"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/export:
+    get:
+      operationId: exportSubject
+      tags: [authority]
+      summary: "A subject's rows as JSON Lines; a failure part-way cuts the connection"
+      security: [{token: [operator]}]
+      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      responses:
+        "200": {description: Done, content: {application/x-ndjson: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/recheck:
+    post:
+      operationId: recheck
+      tags: [authority]
+      summary: Have every store count an erased subject again
+      security: [{token: [operator]}]
+      parameters:
+        - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: wait_s, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [subject, erasure_id, clean, stores]
+                additionalProperties: false
+                properties:
+                  subject: {$ref: "#/components/schemas/Id"}
+                  erasure_id: {type: string}
+                  clean: {type: boolean}
+                  stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Recount"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/purge:
+    post:
+      operationId: purge
+      tags: [authority]
+      summary: Purge erased bytes now
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: query, schema: {type: string}}]
+      responses:
+        "202":
+          description: Asked
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [through]
+                additionalProperties: false
+                properties:
+                  through: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/holds:
+    post:
+      operationId: placeHold
+      tags: [authority]
+      summary: Place a legal hold
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subject, reason]
+              additionalProperties: false
+              properties:
+                subject: {$ref: "#/components/schemas/Id"}
+                reason: {type: string}
+                expires_at: {type: string, format: date-time}
+      responses:
+        "201":
+          description: In force
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
+        "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listHolds
+      tags: [authority]
+      summary: "Legal holds, newest first"
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters:
+        - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: state, in: query, schema: {type: string, enum: [active, all]}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/holds/{id}:
+    get:
+      operationId: getHold
+      tags: [authority]
+      summary: One legal hold
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/holds/{id}/lift:
+    post:
+      operationId: liftHold
+      tags: [authority]
+      summary: "Lift a hold; lifting the last starts a waiting erasure"
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/me:
+    get:
+      operationId: me
+      tags: [authority]
+      summary: The caller's token
+      security: [{token: [operator]}, {token: [auditor]}, {token: [writer]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, stores]
+                additionalProperties: false
+                properties:
+                  name: {type: string}
+                  role: {type: string, enum: [operator, auditor, writer]}
+                  stores: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [authority]
+      summary: Named tokens
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Token"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      tags: [authority]
+      summary: "Create a token, whose text is shown once"
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, role]
+              additionalProperties: false
+              properties:
+                name: {type: string}
+                role: {type: string, enum: [operator, auditor, writer]}
+                stores: {type: array, items: {type: string}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        "409": {$ref: "#/components/responses/Problem", description: The name has been used}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}/revoke:
+    post:
+      operationId: revokeToken
+      tags: [authority]
+      summary: Revoke a token
+      security: [{token: [operator]}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: It is the last operator}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores:
+    get:
+      operationId: listStores
+      tags: [authority]
+      summary: The registry
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Store"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: registerStore
+      tags: [authority]
+      summary: "Register a store, as \"cenotaph store add\" does"
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [spec, nodes, grants]
+              additionalProperties: false
+              properties:
+                spec: {type: object}
+                nodes: {type: array, items: {type: object}}
+                grants: {type: array, items: {type: object}}
+      responses:
+        "201":
+          description: Registered
+          content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/pause:
+    post:
+      operationId: pauseStore
+      tags: [authority]
+      summary: Pause a store's sweeps
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/resume:
+    post:
+      operationId: resumeStore
+      tags: [authority]
+      summary: Resume a store's sweeps
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/retry:
+    post:
+      operationId: retryStore
+      tags: [authority]
+      summary: Retry a store's failing subjects now
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/limit:
+    post:
+      operationId: limitStore
+      tags: [authority]
+      summary: "Limit a store's sweeps; null lifts the limit"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows_per_s]
+              additionalProperties: false
+              properties:
+                rows_per_s: {type: [integer, "null"]}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/retire:
+    post:
+      operationId: retireStore
+      tags: [authority]
+      summary: "Retire a store for good; this is no confirmation"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason]
+              additionalProperties: false
+              properties:
+                reason: {type: string}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      tags: [authority]
+      summary: Open alerts
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/webhooks:
+    get:
+      operationId: listWebhooks
+      tags: [authority]
+      summary: Configured webhooks and their backlogs
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Webhook"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      operationId: searchAudit
+      tags: [authority]
+      summary: Search the audit trail
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters:
+        - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: store, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, schema: {type: string, format: date-time}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit/export:
+    get:
+      operationId: exportAudit
+      tags: [authority]
+      summary: The audit trail with its signed checkpoints
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: after, in: query, schema: {type: integer}}]
+      responses:
+        "200": {description: Done, content: {application/x-ndjson: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit/checkpoint:
+    get:
+      operationId: getCheckpoint
+      tags: [authority]
+      summary: A signed checkpoint of the whole trail
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Checkpoint"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/public-key:
+    get:
+      operationId: getPublicKey
+      tags: [authority]
+      summary: "The keys that check signatures, newest first"
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200": {description: Done, content: {application/x-pem-file: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/public-key/rotate:
+    post:
+      operationId: rotateKey
+      tags: [authority]
+      summary: Sign with a new key from now on
+      security: [{token: [operator]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [key_id]
+                additionalProperties: false
+                properties:
+                  key_id: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [authority]
+      summary: "This node's own view; leader is set only while it leads"
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, caught_up, leader]
+                additionalProperties: false
+                properties:
+                  node: {type: string}
+                  caught_up: {type: boolean}
+                  leader: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/csv/read:
+    post:
+      operationId: readCsv
+      tags: [authority]
+      summary: "Find the subjects in a file, erasing nothing"
+      security: [{token: [operator]}]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, notes, flaws, flaw_count]
+                additionalProperties: false
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/FileEntry"}}
+                  notes: {type: array, items: {$ref: "#/components/schemas/FileRemark"}}
+                  flaws: {type: array, items: {$ref: "#/components/schemas/FileRemark"}}
+                  flaw_count: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/csv/write:
+    post:
+      operationId: writeCsv
+      tags: [authority]
+      summary: Write CSV that cannot run as a formula
+      security: [{token: [operator]}, {token: [auditor]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [columns, rows]
+              additionalProperties: false
+              properties:
+                columns: {type: array, items: {type: string}}
+                rows: {type: array, items: {type: array, items: {type: string}}}
+      responses:
+        "200": {description: Done, content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/rows/{key}:
+    put:
+      operationId: putRow
+      tags: [store]
+      summary: "Write a row, or enqueue a job"
+      security: [{token: [writer]}]
+      parameters:
+        - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: Cenotaph-Generation, in: header, schema: {type: integer}}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}
+        "405": {$ref: "#/components/responses/Problem", description: This is a replica}
+        "409": {$ref: "#/components/responses/Problem", description: "Refused and audited; reason says why"}
+        "413": {$ref: "#/components/responses/Problem", description: The value is too large}
+        "421": {$ref: "#/components/responses/Problem", description: The wrong shard}
+        "429": {$ref: "#/components/responses/Problem", description: Overloaded}
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: "Refused as unverified or audit_pending; retry"
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteRow
+      tags: [store]
+      summary: Delete a row
+      security: [{token: [writer]}]
+      parameters:
+        - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: Cenotaph-Generation, in: header, schema: {type: integer}}
+      responses:
+        "200":
+          description: Durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}
+        "405": {$ref: "#/components/responses/Problem", description: This is a replica}
+        "409": {$ref: "#/components/responses/Problem", description: "Refused and audited; reason says why"}
+        "421": {$ref: "#/components/responses/Problem", description: The wrong shard}
+        "429": {$ref: "#/components/responses/Problem", description: Overloaded}
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: "Refused as unverified or audit_pending; retry"
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getRow
+      tags: [store]
+      summary: A row's value
+      security: [{token: [writer]}]
+      parameters:
+        - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200": {description: Done, content: {application/octet-stream: {}}}
+        "404": {$ref: "#/components/responses/Problem", description: There is none}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/rows:
+    get:
+      operationId: listRows
+      tags: [store]
+      summary: "A subject's rows; none once an erasure is acknowledged"
+      security: [{token: [writer]}]
+      parameters:
+        - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/RowOrJob"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subjects/{subject}/count:
+    get:
+      operationId: countRows
+      tags: [store]
+      summary: "Rows of any generation, beneath the read filter"
+      security: [{token: [operator]}, {token: [auditor]}, {token: [writer]}]
+      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows]
+                additionalProperties: false
+                properties:
+                  rows: {type: integer}
+        "503": {$ref: "#/components/responses/Problem", description: Quarantined}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rows:
+    get:
+      operationId: scanRows
+      tags: [store]
+      summary: All subjects' rows on this node
+      security: [{token: [writer]}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/RowOrJob"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/search:
+    get:
+      operationId: searchRows
+      tags: [store]
+      summary: "Matches, on a search store"
+      security: [{token: [writer]}]
+      parameters:
+        - {name: q, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Row"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/take:
+    post:
+      operationId: takeJobs
+      tags: [store]
+      summary: Take jobs from a queue
+      security: [{token: [writer]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                max: {type: integer}
+                visibility_s: {type: number}
+                wait_s: {type: number}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{id}/ack:
+    post:
+      operationId: ackJob
+      tags: [store]
+      summary: "Acknowledge a job, even one that was swept"
+      security: [{token: [writer]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                additionalProperties: false
+                properties:
+                  id: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/dead:
+    get:
+      operationId: listDeadLetters
+      tags: [store]
+      summary: Dead letters
+      security: [{token: [writer]}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [store]
+      summary: "Why the node does not serve, and its log offsets"
+      security: [{token: [operator]}, {token: [auditor]}, {token: [writer]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoreStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/scrub:
+    post:
+      operationId: scrub
+      tags: [store]
+      summary: Rid the node's backups of erased rows
+      security: [{token: [operator]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/StoreBackup"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accept-loss:
+    post:
+      operationId: acceptLoss
+      tags: [store]
+      summary: Serve again although the log is gone
+      security: [{token: [operator]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoreStatus"}}}
+        "409": {$ref: "#/components/responses/Problem", description: The node has lost nothing}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes: {token: {type: http, scheme: bearer}}
+  responses:
+    Problem:
+      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 503 if unconfirmed"
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        reason: {type: string}
+        expected_generation: {type: [integer, "null"]}
+        observed_generation: {type: [integer, "null"]}
+        id: {type: string}
+        request: {$ref: "#/components/schemas/Erasure"}
+        pending_stores: {type: array, items: {type: string}}
+        store: {type: string}
+    Subject:
+      type: object
+      required: [subject, generation, erased]
+      additionalProperties: false
+      properties:
+        subject: {$ref: "#/components/schemas/Id"}
+        generation: {type: integer}
+        erased: {type: boolean}
+    Erasure:
+      type: object
+      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        generation: {type: [integer, "null"]}
+        state: {type: string, enum: [partial, complete, held, cancelled]}
+        pending_stores: {type: array, items: {type: string}}
+        stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Progress"}}
+        requested_by: {type: string}
+        requested_at: {type: [string, "null"], format: date-time}
+        ticket: {type: [string, "null"]}
+        due_at: {type: [string, "null"], format: date-time}
+        at_risk: {type: boolean}
+        request_id: {type: [string, "null"]}
+        holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+        cancelled_by: {type: [string, "null"]}
+        cancelled_at: {type: [string, "null"], format: date-time}
+    Progress:
+      type: object
+      required: [rows_removed, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired]
+      additionalProperties: false
+      properties:
+        rows_removed: {type: integer}
+        attempts: {type: integer}
+        last_error: {type: [string, "null"]}
+        retry_at: {type: [string, "null"], format: date-time}
+        verified_at: {type: [string, "null"], format: date-time}
+        purged_at: {type: [string, "null"], format: date-time}
+        lapses: {type: integer}
+        retired: {type: boolean}
+    ErasureSummary:
+      type: object
+      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        generation: {type: [integer, "null"]}
+        state: {type: string, enum: [partial, complete, held, cancelled]}
+        pending_stores: {type: array, items: {type: string}}
+        requested_by: {type: string}
+        requested_at: {type: [string, "null"], format: date-time}
+        ticket: {type: [string, "null"]}
+        due_at: {type: [string, "null"], format: date-time}
+        at_risk: {type: boolean}
+        hold_reasons: {type: array, items: {type: string}}
+    BatchResult:
+      type: object
+      required: [id, subject, generation, result]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        generation: {type: [integer, "null"]}
+        result: {type: string, enum: [new, already_erased, held]}
+    Preview:
+      type: object
+      required: [subject, generation, erased, held, rows, stores, warnings]
+      additionalProperties: false
+      properties:
+        subject: {$ref: "#/components/schemas/Id"}
+        generation: {type: integer}
+        erased: {type: boolean}
+        held: {type: boolean}
+        rows: {type: integer}
+        stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        warnings: {type: array, items: {type: string, enum: [not_found, large, uncounted, held]}}
+    Count:
+      type: object
+      required: [rows, error]
+      additionalProperties: false
+      properties:
+        rows: {type: [integer, "null"]}
+        error: {type: [string, "null"]}
+    Recount:
+      type: object
+      required: [rows, checked_at, node, error]
+      additionalProperties: false
+      properties:
+        rows: {type: [integer, "null"]}
+        checked_at: {type: [string, "null"], format: date-time}
+        node: {type: [string, "null"]}
+        error: {type: [string, "null"]}
+    Hold:
+      type: object
+      required: [id, subject, reason, state, placed_by, placed_at, expires_at, ended_by, ended_at]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        reason: {type: string}
+        state: {type: string, enum: [active, lifted, expired]}
+        placed_by: {type: string}
+        placed_at: {type: [string, "null"], format: date-time}
+        expires_at: {type: [string, "null"], format: date-time}
+        ended_by: {type: [string, "null"]}
+        ended_at: {type: [string, "null"], format: date-time}
+        started_erasure_id: {type: [string, "null"]}
+    Token:
+      type: object
+      required: [name, role, stores, created_by, created_at, revoked_by, revoked_at]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [operator, auditor, writer]}
+        stores: {type: array, items: {type: string}}
+        created_by: {type: [string, "null"]}
+        created_at: {type: [string, "null"], format: date-time}
+        revoked_by: {type: [string, "null"]}
+        revoked_at: {type: [string, "null"], format: date-time}
+        token: {type: string}
+    Store:
+      type: object
+      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        kind: {type: [string, "null"]}
+        state: {type: string, enum: [current, behind, retired]}
+        paused: {type: boolean}
+        rows_per_s: {type: [integer, "null"]}
+        backlog: {type: integer}
+        registered_at: {type: [string, "null"], format: date-time}
+        retired_at: {type: [string, "null"], format: date-time}
+        patrol: {$ref: "#/components/schemas/Patrol"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/StoreNode"}}
+    StoreNode:
+      type: object
+      required: [name, incarnation, backlog, last_receipt_at, last_purge_at, quarantined_since, patrol]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        incarnation: {type: integer}
+        backlog: {type: integer}
+        last_receipt_at: {type: [string, "null"], format: date-time}
+        last_purge_at: {type: [string, "null"], format: date-time}
+        quarantined_since: {type: [string, "null"], format: date-time}
+        patrol: {$ref: "#/components/schemas/Patrol"}
+    Patrol:
+      type: object
+      required: [passes, covered, covered_since, rows, open_lapses]
+      additionalProperties: false
+      properties:
+        passes: {type: integer}
+        covered: {type: number}
+        covered_since: {type: [string, "null"], format: date-time}
+        rows: {type: integer}
+        open_lapses: {type: integer}
+    Alert:
+      type: object
+      required: [id, type, erasure_id, subject, store, node, attempts, last_error, retry_at, raised_at]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        type: {type: string}
+        erasure_id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        store: {type: string}
+        node: {type: string}
+        attempts: {type: integer}
+        last_error: {type: string}
+        retry_at: {type: [string, "null"], format: date-time}
+        raised_at: {type: [string, "null"], format: date-time}
+    Webhook:
+      type: object
+      required: [name, url, backlog, last_error, retry_at]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        url: {type: string}
+        backlog: {type: integer}
+        last_error: {type: [string, "null"]}
+        retry_at: {type: [string, "null"], format: date-time}
+    AuditEvent:
+      type: object
+      required: [type, at]
+      properties:
+        type: {type: string}
+        at: {type: string, format: date-time}
+        subject: {type: [string, "null"]}
+        store: {type: [string, "null"]}
+        by: {type: string}
+        reason: {type: string}
+    Certificate:
+      type: object
+      required: [type, format, cluster, erasure_id, subject, generation, requested_by, requested_at, issued_at, stores, algorithm, key_id, signature]
+      properties:
+        type: {type: string}
+        format: {type: integer}
+        cluster: {type: string}
+        erasure_id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        generation: {type: integer}
+        requested_by: {type: string}
+        requested_at: {type: string, format: date-time}
+        issued_at: {type: string, format: date-time}
+        stores: {type: object, additionalProperties: {type: object}}
+        algorithm: {type: string}
+        key_id: {type: string}
+        signature: {type: string, contentEncoding: base64}
+    Checkpoint:
+      type: object
+      required: [type, format, cluster, checkpoint, at, positions, previous, hash, algorithm, key_id, signature]
+      additionalProperties: false
+      properties:
+        type: {type: string}
+        format: {type: integer}
+        cluster: {type: string}
+        checkpoint: {type: integer}
+        at: {type: string, format: date-time}
+        positions: {type: object, additionalProperties: {type: integer}}
+        previous: {type: string}
+        hash: {type: string}
+        algorithm: {type: string}
+        key_id: {type: string}
+        signature: {type: string, contentEncoding: base64}
+    FileEntry:
+      type: object
+      required: [line, subject, repeat_of]
+      additionalProperties: false
+      properties:
+        line: {type: integer}
+        subject: {type: string}
+        repeat_of: {type: [integer, "null"]}
+    FileRemark:
+      type: object
+      required: [line, text]
+      additionalProperties: false
+      properties:
+        line: {type: integer}
+        text: {type: string}
+    Row:
+      type: object
+      required: [subject, key, generation, value, offset]
+      additionalProperties: false
+      properties:
+        subject: {$ref: "#/components/schemas/Id"}
+        key: {$ref: "#/components/schemas/Id"}
+        generation: {type: integer}
+        value: {type: string, contentEncoding: base64}
+        offset: {type: integer}
+    Job:
+      type: object
+      required: [id, subject, key, generation, value, deliveries]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        key: {$ref: "#/components/schemas/Id"}
+        generation: {type: integer}
+        value: {type: string, contentEncoding: base64}
+        deliveries: {type: integer}
+    Written:
+      type: object
+      required: [subject, key, generation]
+      additionalProperties: false
+      properties:
+        subject: {$ref: "#/components/schemas/Id"}
+        key: {$ref: "#/components/schemas/Id"}
+        generation: {type: integer}
+    StoreStatus:
+      type: object
+      required: [not_serving, not_following, durable_offset, applied_offset, log_start_offset, replica_lag_ms, replayed_records, replay_refused_records]
+      additionalProperties: false
+      properties:
+        not_serving: {type: [string, "null"]}
+        not_following: {type: [string, "null"]}
+        durable_offset: {type: integer}
+        applied_offset: {type: integer}
+        log_start_offset: {type: integer}
+        replica_lag_ms: {type: integer}
+        replayed_records: {type: integer}
+        replay_refused_records: {type: integer}
+    StoreBackup:
+      type: object
+      required: [path, offset, taken_at_ms, expires_at_ms, scrubbed_at_ms]
+      additionalProperties: false
+      properties:
+        path: {type: string}
+        offset: {type: integer}
+        taken_at_ms: {type: integer}
+        expires_at_ms: {type: integer}
+        scrubbed_at_ms: {type: integer}
+    AuthorityBackup:
+      type: object
+      required: [path, bytes, taken_at_ms]
+      additionalProperties: false
+      properties:
+        path: {type: string}
+        bytes: {type: integer}
+        taken_at_ms: {type: integer}
+    Id: {description: A subject id or row key., type: string, pattern: "^[!-~]{1,128}$"}
+    Backup: {oneOf: [{$ref: "#/components/schemas/StoreBackup"}, {$ref: "#/components/schemas/AuthorityBackup"}]}
+    RowOrJob: {oneOf: [{$ref: "#/components/schemas/Row"}, {$ref: "#/components/schemas/Job"}]}
