@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** The command line of a node's JVM, sized for a machine that it shares with the other nodes. */
-final class Jvm {
+public final class Jvm {
   private static final String OPTIONS_VARIABLE = "CENOTAPH_NODE_OPTS";
 
   // With the engines' native memory and the JVM's own, these keep a process under 3 GiB.
@@ -46,7 +46,7 @@ final class Jvm {
   private Jvm() {}
 
   /** Options later in the command win, so {@code extra} can override any of the defaults. */
-  static List<String> command(Layout layout, String node, List<String> extra) {
+  public static List<String> command(Layout layout, String node, List<String> extra) {
     NodeFolder folder = layout.folder(node);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** Puts a store node together with its gRPC and HTTP servers. */
 public final class StoreServer {
@@ -25,6 +26,11 @@ public final class StoreServer {
 
   /** Starts listening at once. The node catches up in the background, and then is ready. */
   public static Closeable start(Node node) throws IOException {
+    return start(node, Fencing::of);
+  }
+
+  /** Benchmarks wrap the participant here. */
+  static Closeable start(Node node, Function<LiveParticipant, Fencing> wrap) throws IOException {
     Closer closer = Closer.create();
     try {
       AtomicReference<Participant> newest = new AtomicReference<>();
@@ -32,7 +38,7 @@ public final class StoreServer {
           engine -> {
             LiveParticipant live = new LiveParticipant(node.config(), engine, node.meters());
             newest.set(live.participant());
-            return Fencing.of(live);
+            return wrap.apply(live);
           };
       StoreNode store =
           closer.register(
