@@ -18,6 +18,19 @@
     </dependency>
     <dependency>
       <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-redis</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-example-notes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-engines</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

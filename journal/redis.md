@@ -1,0 +1,49 @@
+# Redis as a store
+
+A cache forgets on purpose: it evicts, is flushed, and restarts from whatever snapshot it finds. The fence has to live in
+the server, because a paused app can deliver a write at any later time. So the fence itself can be forgotten, and the
+design is mostly about making that close the cache.
+
+All figures are from Redis 7.0.15 on a shared machine at load average 240. Only the chosen options were built and
+measured; the others were rejected on paper.
+
+## One key for the fences
+
+With a key for each fence, eviction of one tombstone looks exactly like a subject that was never erased, and no sentinel
+key can tell. One hash holds the fences, the position, the progress and the lease, so eviction takes all or none. The
+agent then sees a store with no progress, and the ordinary quarantine does the rest. The price is that every erasure is
+swept again, and that the hash cannot be spread over a Redis Cluster.
+
+The refusal queue was first sketched as a list with a separate "shipped through" mark. If the list alone were evicted, a
+later event would move the mark past a lost one, and its writer would be told that it was on record. It is one hash too.
+
+## The lease names the server's run
+
+A lease with only an end time, or a key with a time to live, comes back with a fresh snapshot. Each script therefore
+compares the lease with `run_id` from `INFO server`. Having the client read that once for each connection would be cheaper,
+and would be wrong behind a proxy. A fenced write costs the server 14 µs at the median, against under 1 µs for a `SET`.
+How much of that is `INFO` was not measured; it is the first thing to look at.
+
+The agent's steps check the same, with an owner token and a serial number, inside the script. The shared `RewindGuard`
+checks in the client, inside a transaction that can still be aborted. A script has already saved its progress by then.
+
+## No index
+
+A set of keys for each subject would make a sweep proportional to the subject. But it can be evicted without its keys,
+fills with names that have expired, and misses what other clients wrote. The verifier has to scan anyway, so an index
+would at best halve an erasure. In a million keys the sweep took 1.7 s and the check 2.2 s, in steps of 0.4 to 0.6 ms at
+the median and at most 2 ms at p99. A sweep that reaches its limit resumes from its cursor, and ends with one whole
+pass: 200,000 keys in 1.2 million took 6.1 s.
+
+## Refusals
+
+Redis cannot make the event durable, and a report from the app would miss the late write of one that has died. The script
+queues the event, and the app answers only once the agent has it on disk. It polls for that, since a blocking pop would
+let eight refusals hold the whole default pool and stall other subjects. A closed cache answers at once with an outcome
+that does not claim a record, because its agent may be the thing that is down.
+
+## What the fault run showed
+
+Its first version passed, and the agent's log showed that it had proved less than it seemed to. It deleted the fences
+straight after the restore, before the agent had reconnected, so the agent saw an empty store and never an old one. The
+run now waits for service between the two.
