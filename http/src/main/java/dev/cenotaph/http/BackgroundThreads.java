@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BackgroundThreads {
   private static final Pattern NAMES =
-      Pattern.compile(
-          "C2 Compiler|rocksdb:|Lucene Merge|search-indexer|search-filters|append-log-seal|log-prepare");
+      Pattern.compile("C2 Compiler|rocksdb:|Lucene Merge|append-log-seal|log-prepare");
   private static final File THREADS = new File("/proc/self/task");
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
