@@ -32,6 +32,7 @@ second transport. Its known ceiling is that every authority node answers every b
   the node holds all that it reported, and any majority of cleared members passes the round.
 - **Rounds overlap.** With one round in flight, a write waits up to two round trips. Rounds go out at a capped rate
   whether or not the last has passed, and an answer to a later round also clears the earlier ones.
+- **Only the quickest majority is asked**, with a round to all after 4 ms; see `capacity.md`.
 - **Only one member is asked for many fences.** Otherwise a bulk erasure would cross the network three or five times
   to every node.
 - **A barrier is not enough for a replica.** A primary can learn of a reopening from a single authority node, and accept
