@@ -69,7 +69,8 @@ final class Session implements Closeable {
 
   boolean serving() {
     Mirror mirror = participant.mirror();
-    return participant.condition() == Condition.SERVING && (mirror == null || mirror.leased());
+    return participant.condition() == Condition.SERVING
+        && (mirror == null ? !participant.cutOff() : mirror.leased());
   }
 
   /** Moves some of the store's refusals to the node's spool, and says whether it moved any. */

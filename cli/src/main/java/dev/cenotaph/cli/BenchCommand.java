@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.store.Restore;
+import dev.cenotaph.store.StoreStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -163,10 +164,10 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     @Override
-    public boolean ready(String node) {
+    public boolean sound(String node) {
       try {
-        http.checkReady(node);
-        return true;
+        JsonNode why = http.storeStatus(node).path("not_serving");
+        return !why.isTextual() || why.asText().equals(StoreStatus.CUT_OFF);
       } catch (Failure | IOException notServing) {
         return false;
       }

@@ -11,6 +11,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +63,24 @@ final class Lapses {
     committed = committed.plus(lapsed);
     ever = ever.plus(Positions.from(record.getEverLapsed()));
     saga.hold(held);
+  }
+
+  /** Lapses that the authority has committed, and that no later confirmation has ended. */
+  Positions withdrawn() {
+    return ever.minus(receipts.confirmed());
+  }
+
+  /** Withdraws again those of them that a recovered authority takes for confirmed. */
+  void reportAgain(Positions withdrawn) {
+    Positions forgotten = withdrawn.intersect(receipts.confirmed());
+    if (forgotten.isEmpty()) {
+      return;
+    }
+    committed = committed.minus(forgotten);
+    SortedMap<Long, Long> uncounted = new TreeMap<>();
+    forgotten.forEachRange(
+        (first, last) -> LongStream.rangeClosed(first, last).forEach(at -> uncounted.put(at, 0L)));
+    found(uncounted, Find.Finder.RECOVERY, () -> {});
   }
 
   Witness witness() {

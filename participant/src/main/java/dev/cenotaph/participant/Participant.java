@@ -56,6 +56,7 @@ public final class Participant {
   private final AuthorityCalls calls;
   private final AuditShipper audit;
   private final HeldLease lease;
+  private final Contact contact;
   private final Barrier barrier;
   private final DivergenceWatch divergence;
   private final FencedGate gate;
@@ -108,6 +109,7 @@ public final class Participant {
     Pace pace = new Pace(loop);
     Wiring wiring = new Wiring();
     lease = new HeldLease(loop, identity.store().lease());
+    contact = new Contact(loop, lease, settings.deadline());
     barrier = new Barrier(loop, link, fences, settings.barrierInterval(), lease, wiring);
     if (storage.engine instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
@@ -165,6 +167,11 @@ public final class Participant {
 
   public Condition condition() {
     return condition;
+  }
+
+  /** Whether it has been without the authority for so long that it can only refuse. */
+  public boolean cutOff() {
+    return contact.lost();
   }
 
   public Status status() {
@@ -281,8 +288,9 @@ public final class Participant {
           standing = record.getStanding();
           if (standing == Standing.CURRENT) {
             incarnation = record.getIncarnation();
+            Positions withdrawn = requireNonNull(watch).withdrawn();
             requireNonNull(saga).rejoin(record, self(record));
-            requireNonNull(watch).rejoin(record.getCustody());
+            requireNonNull(watch).rejoin(record.getCustody(), withdrawn);
             divergence.judge(fences.position(), record.getHead());
             barrier.rejoin(self(record));
           }
@@ -319,6 +327,7 @@ public final class Participant {
   }
 
   private void advance() {
+    contact.update(barrier.passed());
     Condition now = assess();
     if (now != condition) {
       condition = now;

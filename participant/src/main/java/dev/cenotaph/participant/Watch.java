@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
@@ -32,9 +33,14 @@ final class Watch {
     restoring = record.hasRestoring();
   }
 
-  /** Does again what a recovered authority has forgotten. */
-  void rejoin(NodeCustody record) {
+  Positions withdrawn() {
+    return post.lapses().withdrawn();
+  }
+
+  /** Does again what a recovered authority has forgotten, given what was {@link #withdrawn}. */
+  void rejoin(NodeCustody record, Positions withdrawn) {
     post.lapses().adopt(record);
+    post.lapses().reportAgain(withdrawn);
     restoring = record.hasRestoring();
     if (duties != null) {
       duties.purging.rejoin(record);

@@ -4,6 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.RecheckOrder;
 import org.junit.jupiter.api.Test;
 
 /** A node that keeps running while the authority is recovered. */
@@ -22,6 +25,32 @@ class RejoinTest extends Scenario {
   }
 
   @Test
+  void withdrawsAgainAConfirmationWhoseLapseTheAuthorityForgot() {
+    long erasure = authority.fence("gone");
+    pass(1000);
+    Positions beforeTheFind = authority.confirmed;
+    rows.add(new Row("gone", 1));
+    sweeperSkips.add("gone");
+    RecheckOrder.Builder recheck = RecheckOrder.newBuilder().setNumber(1).setPosition(erasure);
+    authority.directives = Directives.newBuilder().setVersion(1).addRechecks(recheck).build();
+    pass(2000);
+    assertThat(authority.confirmed.contains(erasure)).isFalse();
+
+    authority.recover();
+    authority.confirmed = beforeTheFind;
+    pass(1000);
+    assertThat(authority.confirmed.contains(erasure)).isFalse();
+
+    sweeperSkips.clear();
+    pass(30_000);
+    assertThat(rows).isEmpty();
+    assertThat(authority.confirmed.contains(erasure)).isTrue();
+    assertThat(authority.finds)
+        .extracting(Find::getFinder)
+        .containsExactly(Find.Finder.RECHECK, Find.Finder.RECOVERY);
+  }
+
+  @Test
   void servesNothingUntilItHasSweptWhatItMayHaveConfirmed() {
     write(new Row("gone", 1));
     sweeperSkips.add("gone");
@@ -34,6 +63,7 @@ class RejoinTest extends Scenario {
     pass(1000);
     assertThat(node.condition()).isEqualTo(Condition.QUARANTINED);
     assertThat(read).isNotDone();
+    assertThat(node.gate().read(filter -> completedFuture(0))).isCompletedExceptionally();
 
     sweeperSkips.clear();
     pass(10_000);

@@ -6,9 +6,12 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
@@ -38,6 +41,8 @@ final class ScriptedAuthority implements AuthorityLink {
   boolean holdsReplies;
   boolean auditDown;
   Positions confirmed = Positions.NONE;
+  Directives directives = Directives.getDefaultInstance();
+  final List<Find> finds = new ArrayList<>();
   long incarnation;
   long reported;
   private long era;
@@ -82,6 +87,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setRound(request.getRound())
             .setStanding(standing(request.getFrom()))
             .setApplied(applied[member])
+            .setDirectives(directives)
             .addAllFences(log.read(request.getPosition() + 1, through))
             .setThrough(log.headAt(through))
             .build();
@@ -111,6 +117,12 @@ final class ScriptedAuthority implements AuthorityLink {
       return completedFuture(ReceiptReply.newBuilder().setStanding(Standing.RECOVERED).build());
     }
     confirmed = confirmed.plus(Positions.from(receipt.getVerified()));
+    for (Observation seen : receipt.getObservationsList()) {
+      for (Find find : seen.getFound().getFindsList()) {
+        finds.add(find);
+        confirmed = confirmed.minus(Positions.of(find.getPosition()));
+      }
+    }
     reports.addAll(receipt.getReportsList());
     Standing standing = standing(receipt.getFrom());
     return completedFuture(ReceiptReply.newBuilder().setStanding(standing).build());

@@ -22,4 +22,7 @@ public record StoreStatus(
     long logStartOffset,
     long replicaLagMs,
     long replayedRecords,
-    long replayRefusedRecords) {}
+    long replayRefusedRecords) {
+  /** The one reason for not serving that may be no fault of the node's. */
+  public static final String CUT_OFF = "It cannot reach a majority of the authority";
+}

@@ -75,6 +75,11 @@ final class ScriptedFencing implements Fencing, Gate {
   }
 
   @Override
+  public boolean cutOff() {
+    return false;
+  }
+
+  @Override
   public Condition condition() {
     return open ? Condition.SERVING : Condition.STARTING;
   }

@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.system.TestCluster.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,6 +50,9 @@ class AuthorityFaultsTest {
     cluster.rows("ledger-0", "unsaved").expect(503);
     assertThat(cluster.put("ledger-0", "unsaved", 1, "refused").expect(503).text("reason"))
         .isEqualTo("unverified");
+    cluster.send("ledger-0", "", "GET", "/readyz", "").expect(503);
+    assertThat(cluster.send("ledger-0", operator, "GET", "/v1/status", "").text("not_serving"))
+        .isEqualTo(StoreStatus.CUT_OFF);
 
     cluster.processes.killAll();
     cluster.processes.up();

@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * Notices the faults that someone else causes: a store node is under one while it does not answer
- * that it is ready. That is no proof of its being down, so the checker is not told.
+ * that it is ready. That is no proof of its being down, so the checker is not told. A node that
+ * lacks only the authority is under none, or an outage of the authority would be excused.
  */
 public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
   private static final long POLL_MS = 250;
@@ -23,7 +24,7 @@ public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
     String name = run.stores.node(node).name();
     for (boolean wasReady = true; ; Thread.sleep(POLL_MS)) {
       long askedUs = run.clock.nowUs();
-      boolean ready = operator.ready(name);
+      boolean ready = operator.sound(name);
       if (ready != wasReady) {
         say.accept(name + (ready ? " serves again" : " does not serve"));
         if (ready) {

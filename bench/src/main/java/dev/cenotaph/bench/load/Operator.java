@@ -20,8 +20,8 @@ public interface Operator {
 
   InputStream auditExport() throws IOException;
 
-  /** Whether the node answers that it serves. */
-  boolean ready(String node);
+  /** Whether a store node answers that it serves, or that it lacks only the authority. */
+  boolean sound(String node);
 
   /** The name of the node that leads the fence log. */
   String leader() throws IOException;

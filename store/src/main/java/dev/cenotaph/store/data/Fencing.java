@@ -17,6 +17,9 @@ public interface Fencing extends AutoCloseable {
 
   Condition condition();
 
+  /** Whether it has been without the authority for so long that it can only refuse. */
+  boolean cutOff();
+
   /** Completes once they include every erasure acknowledged before the call. */
   CompletableFuture<Tombstones> tombstones();
 
@@ -39,6 +42,11 @@ public interface Fencing extends AutoCloseable {
       @Override
       public Condition condition() {
         return live.participant().condition();
+      }
+
+      @Override
+      public boolean cutOff() {
+        return live.participant().cutOff();
       }
 
       @Override

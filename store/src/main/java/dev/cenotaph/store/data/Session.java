@@ -17,6 +17,7 @@ import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.store.Store;
+import dev.cenotaph.store.StoreStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -114,7 +115,7 @@ public final class Session implements Closeable {
     }
     Condition condition = fencing.condition();
     return switch (condition) {
-      case SERVING -> null;
+      case SERVING -> fencing.cutOff() ? StoreStatus.CUT_OFF : null;
       case STARTING -> opened ? "It is waiting for the authority" : "Its data is catching up";
       default -> "It is " + Ascii.toLowerCase(condition.name());
     };
