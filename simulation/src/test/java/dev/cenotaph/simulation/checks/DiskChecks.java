@@ -39,7 +39,7 @@ public final class DiskChecks {
       servedSince.merge(node, sentAt, Math::max);
       seen.remove(node);
     }
-    if (history.retiring(node.store()) || node.mayServeDeposed(sentAt)) {
+    if (history.retiring(node.store()) || node.mayServeDeposed(process, sentAt)) {
       return;
     }
     for (Row row : process.engine().rows().values()) {

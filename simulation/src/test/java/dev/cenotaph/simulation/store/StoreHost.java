@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Set;
 
 /** The machine of one shard of a store. */
@@ -153,8 +154,11 @@ public final class StoreHost extends Host {
   }
 
   /** Whether a process may have served at this time, on a lease, after its duplicate took over. */
-  public boolean mayServeDeposed(long time) {
-    return !longestLease.isZero() && !abandoned.isEmpty() && time < rewoundAt();
+  public boolean mayServeDeposed(StoreProcess serving, long time) {
+    return !longestLease.isZero()
+        && time < rewoundAt()
+        && Stream.concat(abandoned.stream(), Stream.of(program))
+            .anyMatch(other -> other.incarnation() > serving.incarnation());
   }
 
   Authorities authorities() {

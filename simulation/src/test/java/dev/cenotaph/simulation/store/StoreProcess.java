@@ -80,6 +80,10 @@ public final class StoreProcess implements Endpoint {
     return participant == null ? Condition.STARTING : participant.condition();
   }
 
+  long incarnation() {
+    return participant == null ? 0 : participant.status().incarnation();
+  }
+
   /** Whether a copy of its machine has taken its name while it still ran. */
   public boolean abandoned() {
     return host.abandoned().contains(this);
