@@ -46,6 +46,7 @@ class AuditListingTest extends ApiTest {
 
     assertThat(whole).hasSize(44).doesNotHaveDuplicates();
     assertThat(column(whole, "type")).contains("store_registered", "store_retired");
+    assertThat(column(whole, "type")).containsOnlyOnce("key_created");
     for (int limit : new int[] {1, 7, 44}) {
       assertThat(api.items("/v1/audit?limit=" + limit)).isEqualTo(whole);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Ids;
@@ -111,9 +112,11 @@ class CompletionTest extends AuthorityFixture {
     assertThat(confirm(receipt("search-0", id))).isEqualTo(Standing.UNREGISTERED);
     assertThat(erasure(id).getPendingStoresList()).isEmpty();
     assertThat(search(id)).isEqualTo(StoreProgress.newBuilder().setRetired(true).build());
-    assertThat(answer(authority.stores()).get(1).retired())
+    StoreStatus search = answer(authority.stores()).get(1);
+    assertThat(search.retired())
         .extracting("by", "atMs", "position")
         .containsExactly("bob", 1000L, 1L);
+    assertThat(search.retired().revision()).isGreaterThan(search.registered().revision());
     assertThat(erasure(erase("b")).getStoresMap()).containsOnlyKeys("ledger");
     assertThatThrownBy(() -> answer(authority.register("search", 1, "bob")))
         .hasCauseInstanceOf(ConflictException.class);
