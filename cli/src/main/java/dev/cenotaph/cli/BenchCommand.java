@@ -38,6 +38,7 @@ import picocli.CommandLine.Spec;
       "Prints a JSON report as its last line, and exits with 1 on any violation."
     },
     sortOptions = false,
+    footerHeading = "%nExamples:%n",
     footer = {
       "  cenotaph bench --workload workloads/small.json",
       "  cenotaph bench --workload workloads/main.json --duration-s 60 --writes-per-s 300000"

@@ -93,7 +93,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "2:Bad arguments or a bad file; nothing was changed",
       "3:An erasure was still partial when the wait ended, or a recheck was not clean",
       "4:Refused by the cluster, or not confirmed at the prompt",
-      "5:The cluster did not answer; asking again is safe"
+      "5:The cluster did not answer; asking again is safe",
+      "6:A request is saved but not erased, because of a legal hold"
     },
     footer = {
       "%nExamples:",

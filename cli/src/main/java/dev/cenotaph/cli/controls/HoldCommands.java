@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "hold",
     description = "Place, list and lift legal holds, which keep a subject from being erased.",
     synopsisSubcommandLabel = "COMMAND",
+    footer = {"%nExamples:", "  cenotaph hold list --dir run", "  cenotaph hold lift 3 --dir run"},
     subcommands = {HoldCommands.Place.class, HoldCommands.Show.class, HoldCommands.Lift.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class HoldCommands {

@@ -21,6 +21,11 @@ import picocli.CommandLine.Parameters;
     name = "store",
     description = "List, add and retire stores, and control their sweeps.",
     synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "%nExamples:",
+      "  cenotaph store list --dir run",
+      "  cenotaph store pause search --dir run"
+    },
     subcommands = {
       StoreCommands.Show.class,
       StoreCommands.Pause.class,

@@ -17,6 +17,11 @@ import picocli.CommandLine.Parameters;
     name = "token",
     description = "Create, list and revoke tokens. Commands use CENOTAPH_TOKEN, if it is set.",
     synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "%nExamples:",
+      "  cenotaph token list --dir run",
+      "  cenotaph token revoke billing --dir run"
+    },
     subcommands = {
       TokenCommands.Create.class,
       TokenCommands.Show.class,

@@ -17,6 +17,11 @@ import picocli.CommandLine.Parameters;
     description =
         "Configure the addresses that are told of erasures and alerts, and see how they stand.",
     synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "%nExamples:",
+      "  cenotaph webhook list --dir run",
+      "  cenotaph webhook remove desk --dir run"
+    },
     subcommands = {
       WebhookCommands.Add.class,
       WebhookCommands.Remove.class,

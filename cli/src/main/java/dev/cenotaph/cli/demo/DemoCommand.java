@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
       "Start a throw-away cluster, and watch erasures survive a race, an outage and a restore.",
       "Every step is checked. It exits with 1 if a check fails."
     },
-    footer = {"%nExample:", "  cenotaph demo"})
+    footer = {"%nExamples:", "  cenotaph demo", "  cenotaph demo --keep --base-port 7400"})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class DemoCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
