@@ -71,7 +71,10 @@ public abstract class EngineContract {
 
   @AfterEach
   final void closeStore() throws Exception {
-    store.close();
+    // There is none if newStore skipped the test or failed.
+    if (store != null) {
+      store.close();
+    }
   }
 
   @Test
