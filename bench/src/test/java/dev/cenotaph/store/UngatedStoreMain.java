@@ -55,6 +55,11 @@ public final class UngatedStoreMain {
     }
 
     @Override
+    public boolean cutOff() {
+      return real.cutOff();
+    }
+
+    @Override
     public Gate gate() {
       return this;
     }

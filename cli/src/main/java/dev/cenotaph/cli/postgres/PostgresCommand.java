@@ -34,13 +34,16 @@ import picocli.CommandLine.Spec;
 public final class PostgresCommand {
   @Spec CommandSpec spec;
 
-  @Command(description = "Print the SQL that attach would run. Changes nothing.")
+  @Command(
+      description = "Print the SQL that attach would run. Changes nothing.",
+      footer = {"%nExamples:", "  cenotaph postgres plan bank.json"})
   void plan(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     out().println(new Attachment(PostgresConfig.read(file)).plan());
   }
 
   @Command(
-      description = "Fence the tables, or repair their fence. They need the agent from then on.")
+      description = "Fence the tables, or repair their fence. They need the agent from then on.",
+      footer = {"%nExamples:", "  cenotaph postgres attach bank.json"})
   void attach(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     PostgresConfig config = PostgresConfig.read(file);
     new Attachment(config).attach();
@@ -50,7 +53,9 @@ public final class PostgresCommand {
     }
   }
 
-  @Command(description = "Name whatever weakens the promise. Exits 1 if there is anything.")
+  @Command(
+      description = "Name whatever weakens the promise. Exits 1 if there is anything.",
+      footer = {"%nExamples:", "  cenotaph postgres doctor bank.json"})
   int doctor(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     boolean healthy = report(PostgresConfig.read(file)).isEmpty();
     if (healthy) {
@@ -59,7 +64,9 @@ public final class PostgresCommand {
     return healthy ? 0 : Failure.Kind.FAILED.exitCode;
   }
 
-  @Command(description = "Remove the fence and the generation column.")
+  @Command(
+      description = "Remove the fence and the generation column.",
+      footer = {"%nExamples:", "  cenotaph postgres detach bank.json"})
   void detach(
       @Parameters(paramLabel = "FILE") Path file,
       @Option(names = "--force", description = "Even while it serves or has unshipped refusals.")
@@ -76,7 +83,9 @@ public final class PostgresCommand {
     out().println("Detached. New erasures stay partial until the store is retired.");
   }
 
-  @Command(description = "Run the database's agent, until it is stopped.")
+  @Command(
+      description = "Run the database's agent, until it is stopped.",
+      footer = {"%nExamples:", "  cenotaph postgres agent bank.json run/nodes/bank-0/node.json"})
   void agent(
       @Parameters(paramLabel = "FILE") Path file,
       @Parameters(paramLabel = "NODE_JSON", description = "Of an external store.") String node) {
