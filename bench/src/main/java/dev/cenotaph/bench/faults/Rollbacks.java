@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,7 +26,8 @@ import java.util.stream.Stream;
 /** Gathers the evidence that a restore or an old disk brought erased rows back, and served none. */
 public final class Rollbacks {
   private static final int COUNTS_AT_ONCE = 128;
-  private static final long PROBE_GAP_MS = 2;
+  private static final int PROBES_AT_ONCE = 8;
+  private static final long PROBE_GAP_MS = 10;
   private static final long PROBING_ONCE_BACK_US = 2 * US_PER_S;
 
   private final Run run;
@@ -132,16 +134,23 @@ public final class Rollbacks {
     }
     int store = run.stores.storeOf(node);
     int[] subjects = undone(rollback).mapToInt(erasure -> erasure.target.subject()).toArray();
-    // Sweeps go in the order of erasure, so the last erased are the last to be removed.
-    for (int i = 0; subjects.length > 0 && recentlyDown(node); i++) {
-      int subject = subjects[subjects.length - 1 - i % subjects.length];
-      run.tasks.await(
-          CompletableFuture.allOf(
-                  probes.read(store, subject).thenRun(rollback.answers()::increment),
-                  probes.count(store, subject, false).thenRun(rollback.answers()::increment))
-              .exceptionally(closed -> null));
+    // A node sweeps from both ends of its backlog, so no order of asking would suit it.
+    SplittableRandom random = run.random();
+    while (subjects.length > 0 && recentlyDown(node)) {
+      run.tasks.awaitAll(
+          random
+              .ints(PROBES_AT_ONCE, 0, subjects.length)
+              .mapToObj(i -> ask(store, subjects[i], rollback.answers()))
+              .toList());
       Thread.sleep(PROBE_GAP_MS);
     }
+  }
+
+  private CompletableFuture<Void> ask(int store, int subject, LongAdder answers) {
+    return CompletableFuture.allOf(
+            probes.read(store, subject).thenRun(answers::increment),
+            probes.count(store, subject, false).thenRun(answers::increment))
+        .exceptionally(closed -> null);
   }
 
   private boolean recentlyDown(int node) {
