@@ -47,3 +47,7 @@ that does not claim a record, because its agent may be the thing that is down.
 Its first version passed, and the agent's log showed that it had proved less than it seemed to. It deleted the fences
 straight after the restore, before the agent had reconnected, so the agent saw an empty store and never an old one. The
 run now waits for service between the two.
+
+The corrected run had 27 erasures, 2,385 accepted writes, 634 refusals (each found in the audit log by its boot id and
+sequence) and 3,397 calls that failed while the cache was closed or down, with no violation. Its log shows the restore
+as "predates 3 fences", and the deletion as "predates 24". The contract and fence tests also pass on Valkey 9.1.0.

@@ -42,6 +42,13 @@
   <build>
     <plugins>
       <plugin>
+        <!-- So that the reason for skipping reaches the console. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <redirectTestOutputToFile>false</redirectTestOutputToFile>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
