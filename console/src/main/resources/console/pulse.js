@@ -14,6 +14,8 @@ export function startPulse(signal) {
     load: () => Promise.all([get("/v1/erasures/counts"), get("/v1/stores"), get("/v1/alerts")]),
     show([counts, stores, alerts]) {
       const atMs = Date.now();
+      // A refresh out of turn replaces its sample, since a rate over a short gap would be a spike.
+      if (samples.at(-1)?.atMs > atMs - PAUSE_MS / 2) samples.pop();
       samples.push({ atMs, counts, stores: stores.items, alerts: alerts.items });
       while (samples[0].atMs < atMs - KEPT_MS) samples.shift();
       events.dispatchEvent(new Event("sample"));
