@@ -46,6 +46,9 @@ public final class EraseCommand extends ClusterCommand {
   private static final int PREVIEWS_SHOWN = 50;
   private static final int PREVIEWS_PER_CALL = 500;
 
+  /** Counting is far slower than erasing, and the question should not take minutes to come. */
+  private static final int PREVIEWS_BEFORE_ASKING = 5000;
+
   @Parameters(paramLabel = "SUBJECT", description = "The ids of the subjects.")
   List<String> named = new ArrayList<>();
 
@@ -131,7 +134,8 @@ public final class EraseCommand extends ClusterCommand {
   }
 
   private void ask(List<String> subjects) throws IOException {
-    List<RowCounts> all = preview(subjects);
+    List<RowCounts> all =
+        preview(subjects.subList(0, Math.min(subjects.size(), PREVIEWS_BEFORE_ASKING)));
     // Those with a warning go first, so that a long list cannot hide them.
     all.stream()
         .sorted(Comparator.comparing(counts -> counts.warnings().isEmpty()))
@@ -142,6 +146,9 @@ public final class EraseCommand extends ClusterCommand {
     }
     if (all.size() > 1) {
       remarks().println(RowCounts.summarise(all));
+    }
+    if (all.size() < subjects.size()) {
+      remarks().printf("The other %,d were NOT counted.%n", subjects.size() - all.size());
     }
     confirm(
         "Erase %s from every store? This cannot be undone."
