@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +179,11 @@ public final class AuthorityClient {
 
   private CompletableFuture<List<EraseResult>> send(
       EraseRequest terms, List<SubjectChange> changes) {
-    EraseRequest request = terms.toBuilder().addAllSubjects(changes).build();
+    EraseRequest request =
+        terms.toBuilder()
+            .addAllSubjects(changes)
+            .setCallId(ThreadLocalRandom.current().nextLong())
+            .build();
     return nodes
         .call(ErasuresGrpc.getEraseMethod(), request, TIME_PER_SUBJECT.multipliedBy(changes.size()))
         .thenApply(EraseReply::getResultsList);

@@ -22,6 +22,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Starts erasures, one or many at a time, and shows, cancels or retries one. */
@@ -140,7 +141,10 @@ final class ErasureRoutes {
   }
 
   private static Terms terms(@Nullable String ticket, @Nullable String dueAt) {
-    return new Terms(Strings.nullToEmpty(ticket), Fields.epochMs("due_at", dueAt));
+    return new Terms(
+        Strings.nullToEmpty(ticket),
+        Fields.epochMs("due_at", dueAt),
+        ThreadLocalRandom.current().nextLong());
   }
 
   private List<EraseResult> erase(Context context, List<SubjectChange> changes, Terms terms) {

@@ -40,7 +40,7 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
             .erase(
                 request.getSubjectsList(),
                 Callers.require(Role.OPERATOR).name(),
-                new Terms(request.getTicket(), request.getDueAtMs()))
+                new Terms(request.getTicket(), request.getDueAtMs(), request.getCallId()))
             .thenApply(results -> EraseReply.newBuilder().addAllResults(results).build()),
         reply);
   }

@@ -68,7 +68,11 @@ final class Operations implements Authority {
             .map(one -> one.getExpectedGeneration() == 0 ? at(one, Generations.FIRST) : one)
             .toList();
     Change.Builder request = Change.newBuilder().setBy(by);
-    request.getEraseBuilder().setTicket(terms.ticket()).setDueAtMs(terms.dueAtMs());
+    request
+        .getEraseBuilder()
+        .setTicket(terms.ticket())
+        .setDueAtMs(terms.dueAtMs())
+        .setCallId(terms.callId());
     CompletableFuture<List<EraseResult>> judged = erase(request.build(), subjects, guessed);
     callListeners.forEach(listener -> listener.accept(judged));
     return judged.thenCompose(

@@ -131,7 +131,7 @@ public final class FenceState {
 
   private Outcome.Builder apply(Change change, Intent intent) {
     return switch (change.getKindCase()) {
-      case ERASE -> new Intake(log, controls.holds(), change, intent).finish(this::append);
+      case ERASE -> new Intake(log, records, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->

@@ -19,18 +19,24 @@ import java.util.function.BiConsumer;
 /** Judges one request to erase: each subject gets a tombstone, has one already, or is held. */
 final class Intake {
   private final FenceLog log;
+  private final Records records;
   private final HoldLedger holds;
   private final Intent intent;
   private final List<Fence> tombstones = new ArrayList<>();
   private final Map<String, EraseResult> erased = new HashMap<>();
   private final EraseReply.Builder reply = EraseReply.newBuilder();
 
-  Intake(FenceLog log, HoldLedger holds, Change change, Intent who) {
+  Intake(FenceLog log, Records records, HoldLedger holds, Change change, Intent who) {
     this.log = log;
+    this.records = records;
     this.holds = holds;
     EraseRequest request = change.getErase();
     intent =
-        who.toBuilder().setTicket(request.getTicket()).setDueAtMs(request.getDueAtMs()).build();
+        who.toBuilder()
+            .setTicket(request.getTicket())
+            .setDueAtMs(request.getDueAtMs())
+            .setCallId(request.getCallId())
+            .build();
     for (SubjectChange subject : request.getSubjectsList()) {
       reply.addResults(judge(subject, change.getSeenRevision()));
     }
@@ -54,9 +60,20 @@ final class Intake {
     return Outcome.newBuilder().setErased(reply);
   }
 
+  /** A call that is hedged or retried is applied more than once, and any answer may be heard. */
+  private boolean madeByThisCall(EraseResult found) {
+    return found.getErasureId() != 0
+        && intent.getCallId() != 0
+        && records.intent(found.getErasureId()).getCallId() == intent.getCallId();
+  }
+
   private EraseResult judge(SubjectChange change, long seenRevision) {
     String subject = change.getSubject();
     EraseResult now = erased.containsKey(subject) ? erased.get(subject) : present(log, subject);
+    if (!erased.containsKey(subject) && madeByThisCall(now)) {
+      erased.put(subject, now);
+      return now.toBuilder().setCreated(true).build();
+    }
     if (now.getErasureId() != 0 || now.getGeneration() != change.getExpectedGeneration()) {
       return now;
     }
