@@ -9,32 +9,11 @@ import dev.cenotaph.system.TestCluster.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Authority nodes that die, freeze, or come back with an old disk. */
-class AuthorityFaultsTest {
+class AuthorityFaultsTest extends SharedCluster {
   private static final List<String> MEMBERS = List.of("authority-0", "authority-1", "authority-2");
-
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void create(@TempDir Path dir) throws IOException {
-    cluster = new TestCluster(dir, TestCluster.ledgerAndCopy());
-  }
-
-  @BeforeEach
-  void up() throws IOException {
-    cluster.processes.up();
-  }
-
-  @AfterAll
-  static void down() {
-    cluster.close();
-  }
 
   @Test
   void withoutAMajorityNothingIsErasedWrittenOrReadAndTheRefusalIsKept() throws IOException {

@@ -18,17 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Certificates and audit exports from real nodes, checked as an auditor would check them. */
-class ProofTest {
+class ProofTest extends SharedCluster {
   private static final List<String> AUTHORITY =
       List.of("authority-0", "authority-1", "authority-2");
-  private static TestCluster cluster;
 
   @TempDir Path desk;
 
@@ -37,21 +33,6 @@ class ProofTest {
       assertThat(exitCode).as(output).isEqualTo(code);
       return output;
     }
-  }
-
-  @BeforeAll
-  static void create(@TempDir Path dir) throws IOException {
-    cluster = new TestCluster(dir, TestCluster.ledgerAndCopy());
-  }
-
-  @BeforeEach
-  void up() throws IOException {
-    cluster.processes.up();
-  }
-
-  @AfterAll
-  static void down() {
-    cluster.close();
   }
 
   @Test
@@ -148,7 +129,7 @@ class ProofTest {
     run(commands).expect(1);
   }
 
-  private static String fetch(String node, String path) {
+  private String fetch(String node, String path) {
     return soon()
         .until(
             () -> cluster.send(node, cluster.tokens.auditor(), "GET", path, ""),

@@ -11,32 +11,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Store nodes that die, are restored, or come back with an old or empty disk. */
-class StoreFaultsTest {
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void create(@TempDir Path dir) throws IOException {
-    cluster = new TestCluster(dir, TestCluster.ledgerAndCopy());
-  }
-
-  @BeforeEach
-  void up() throws IOException {
-    cluster.processes.up();
-  }
-
-  @AfterAll
-  static void down() {
-    cluster.close();
-  }
+class StoreFaultsTest extends SharedCluster {
 
   @Test
   void aDeadStoreLeavesTheErasurePartialByName() throws IOException {
