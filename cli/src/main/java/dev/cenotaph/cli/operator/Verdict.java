@@ -50,9 +50,7 @@ record Verdict(
       return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
           .formatted(where, id, subject);
     }
-    return where
-        + ErasureText.headline(id, subject, pendingStores)
-        + (result.equals("new") ? "" : " It had been asked for before.");
+    return where + ErasureText.headline(id, subject, pendingStores);
   }
 
   /** Writes a row for each line that names the subject. */
