@@ -30,11 +30,17 @@ final class Proc {
   static boolean runsWith(long pid, String argument) {
     try {
       // Arguments vanish briefly during exec, and while a dying process still holds its files.
+      // If that happens between two reads of a long command line, it comes back cut short.
+      String before = "";
       while (holdsResources(pid)) {
         String arguments = new String(Files.readAllBytes(file(pid, "cmdline")), UTF_8);
-        if (!arguments.isEmpty()) {
-          return arguments.endsWith("\0" + argument + "\0");
+        if (arguments.endsWith("\0" + argument + "\0")) {
+          return true;
         }
+        if (!arguments.isEmpty() && arguments.equals(before)) {
+          return false;
+        }
+        before = arguments;
         Uninterruptibles.sleepUninterruptibly(PAUSE);
       }
       return false;
