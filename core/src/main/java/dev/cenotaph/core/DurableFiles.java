@@ -2,7 +2,6 @@ package dev.cenotaph.core;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -11,12 +10,6 @@ import java.util.Objects;
 
 /** File system changes that survive a power cut once they return. */
 public final class DurableFiles {
-  /**
-   * Beyond this many files, {@link #syncFileSystem} is the kinder way. Each file's own sync flushes
-   * the disk, and so many of them hold up every log on that disk for minutes.
-   */
-  public static final int MOST_SINGLE_SYNCS = 30_000;
-
   private DurableFiles() {}
 
   /** Syncs a file's contents, or a folder's list of names. */
@@ -24,20 +17,6 @@ public final class DurableFiles {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
-  }
-
-  /** Syncs everything on a folder's file system. Java has no call for {@code syncfs}. */
-  public static void syncFileSystem(Path folder) throws IOException {
-    Process sync =
-        new ProcessBuilder("sync", "-f", folder.toAbsolutePath().toString())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(sync.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (sync.onExit().join().exitValue() != 0) {
-      throw new IOException("Cannot sync the file system of " + folder + ": " + output.strip());
-    }
-    // With no journal, the last of the metadata is written after syncfs has flushed the disk.
-    sync(folder);
   }
 
   /** Creates a folder and any parents that are missing. */

@@ -2,7 +2,6 @@ package dev.cenotaph.engines;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.io.BaseEncoding;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.participant.contract.Residue;
 import java.io.IOException;
@@ -38,8 +37,6 @@ import org.rocksdb.TableProperties;
  * code. Each file is opened by itself, so one that no manifest or commit names is read too.
  */
 public final class EngineFiles {
-  private static final BaseEncoding BLOB_NAMES = BaseEncoding.base32Hex().lowerCase().omitPadding();
-
   private EngineFiles() {}
 
   public static List<String> holding(Path folder, String marker) throws IOException {
@@ -49,9 +46,6 @@ public final class EngineFiles {
 
   private static boolean decodesTo(Path file, String marker) throws IOException {
     String name = String.valueOf(file.getFileName());
-    if (name.matches("[0-9a-v]+\\.\\d+\\.\\d+")) {
-      return holds(BLOB_NAMES.decode(name.substring(0, name.indexOf('.'))), marker);
-    }
     return name.endsWith(".sst")
         ? inTable(file, marker)
         : name.endsWith(".si") && inSegment(file, marker);

@@ -1,221 +1,164 @@
 package dev.cenotaph.engines.blob;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
-import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
- * Blobs as files, in a folder for each subject. The file system is the only record of what exists.
- * A power cut may leave an unflushed file short, so a replayed write always writes it again.
+ * Blobs' bytes in {@link Packs}, and their rows in a key-value index. A large blob has a file to
+ * itself, and small ones share, because a file costs far more to make, back up and delete than its
+ * bytes do. After a crash a row may name bytes that were never synced; replay writes it again.
  */
 public final class BlobEngine implements RowEngine {
-  private final BlobTree tree;
-  private final SubjectFolders folders;
-  private final BlobReader reader;
-  private final FileThreads threads = new FileThreads();
-  private final Unsynced unsynced;
+  static final String INDEX = "index";
+
+  private final Packs packs;
+  private final RowEngine index;
+  private final Shelf shelf;
+  private final Collector collector;
+  private final Reclaimer reclaimer;
+
+  private interface Listing {
+    Page first(int rows) throws IOException;
+  }
 
   public BlobEngine(Path folder) throws IOException {
-    tree = BlobTree.open(folder);
-    unsynced = new Unsynced(folder, threads);
-    folders = new SubjectFolders(tree);
-    reader = new BlobReader(tree, folders);
-    Files.deleteIfExists(tree.draft());
-    // A killed process may have made or removed folders, which replay will then find no need to do.
-    for (int bucket = 0; bucket < BlobTree.BUCKETS; bucket++) {
-      unsynced.add(tree.bucket(bucket));
-    }
+    packs = new Packs(folder);
+    index = new KeyValueEngine(folder.resolve(INDEX));
+    shelf = new Shelf(index, packs);
+    collector = new Collector(index, packs, shelf);
+    reclaimer = new Reclaimer(collector);
   }
 
   @Override
   public void apply(List<Change> changes) throws IOException {
+    shelf.apply(changes);
     for (Change change : changes) {
       if (change instanceof Change.Put put) {
-        writeDraft(put.value());
-        folders.use(put.subject(), names -> install(put, names));
-      } else if (change instanceof Change.Delete delete) {
-        folders.use(delete.subject(), names -> delete(delete, names));
+        reclaimer.written(put.value().size());
+      } else {
+        reclaimer.removed(1);
       }
     }
   }
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    long[] removed = new long[targets.size()];
-    for (int i = 0; i < removed.length; i++) {
-      Target target = targets.get(i);
-      // Much quicker for an absent subject than the verifier's look, which also reports errors.
-      if (tree.folderOf(target.subject()).toFile().exists()) {
-        removed[i] =
-            folders.bypass(
-                target.subject(),
-                () -> remove(tree.folderOf(target.subject()), find(target, limit)));
-      }
-    }
+    long[] removed = shelf.inTurn(() -> index.sweep(targets, limit));
+    reclaimer.removed(LongStream.of(removed).sum());
     return removed;
   }
 
   @Override
   public void flush() throws IOException {
-    unsynced.sync();
+    shelf.flush();
+    reclaimer.startIfDue();
   }
 
   @Override
   public void snapshot(Path folder) throws IOException {
-    flush();
-    BlobTree copy = BlobTree.open(folder);
-    Unsynced made = new Unsynced(folder, threads);
-    for (int bucket = 0; bucket < BlobTree.BUCKETS; bucket++) {
-      for (String subject : tree.subjectsIn(bucket)) {
-        Path to = Files.createDirectory(copy.folderOf(subject));
-        for (BlobName name : folders.locked(subject, () -> tree.all(subject))) {
-          shareIfPresent(name.in(tree.folderOf(subject)), to);
-        }
-        made.add(to);
-      }
-      made.add(copy.bucket(bucket));
-    }
-    made.sync();
+    packs.snapshot(
+        folder,
+        () -> {
+          index.snapshot(folder.resolve(INDEX));
+          shelf.seal();
+        });
   }
 
   @Override
   public Verifier verifier() {
-    return targets -> {
-      long[] counts = new long[targets.size()];
-      for (int i = 0; i < counts.length; i++) {
-        Target target = targets.get(i);
-        if (!tree.lacks(target.subject())) {
-          counts[i] =
-              folders.locked(target.subject(), () -> find(target, Integer.MAX_VALUE).size());
-        }
-      }
-      return counts;
-    };
+    return index.verifier();
   }
 
   @Override
   public RowScan rawScan() {
-    return new BlobScan(tree, folders, this::remove);
+    RowScan scan = index.rawScan();
+    return new RowScan() {
+      @Override
+      public Stretch scan(String cursor, int limit) throws IOException {
+        return scan.scan(cursor, limit);
+      }
+
+      @Override
+      public long remove(List<Row> rows) throws IOException {
+        return shelf.inTurn(() -> scan.remove(rows));
+      }
+    };
   }
 
   @Override
-  public void purge(Purge purge) {
-    // A sweep deletes the files themselves.
+  public void purge(Purge purge) throws IOException {
+    collector.collect(0, purge.throttle());
+    index.purge(purge);
   }
 
   @Override
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
-    return reader.get(subject, key, filter);
+    Optional<StoredRow> indexed = index.get(subject, key, filter);
+    return indexed.isEmpty() ? indexed : withBytes(indexed.get(), filter);
   }
 
   @Override
   public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return reader.list(subject, cursor, limit, filter);
+    return page(rows -> index.list(subject, cursor, rows, filter), limit, filter);
   }
 
   @Override
   public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
-    return reader.scan(cursor, limit, filter);
+    return page(rows -> index.scan(cursor, rows, filter), limit, filter);
   }
 
   @Override
-  public void close() {
-    threads.close();
+  public void close() throws IOException {
+    reclaimer.close();
+    shelf.seal();
+    index.close();
   }
 
-  private List<BlobName> find(Target target, int limit) throws IOException {
-    return BlobTree.find(
-        tree.folderOf(target.subject()),
-        name -> name.generation() <= target.throughGeneration(),
-        limit);
-  }
-
-  private void writeDraft(Value value) throws IOException {
-    if (value instanceof Value.InFile large) {
-      Files.copy(large.file(), tree.draft());
-      return;
+  private Page page(Listing listing, int limit, ReadFilter filter) throws IOException {
+    Page indexed = listing.first(limit);
+    List<StoredRow> rows = new ArrayList<>();
+    int fit = 0;
+    for (long bytes = 0; fit < indexed.rows().size() && bytes < Page.BYTES; fit++) {
+      bytes += Extent.of(indexed.rows().get(fit)).length();
     }
-    try (OutputStream out = Files.newOutputStream(tree.draft())) {
-      value.load().writeTo(out);
+    if (fit < indexed.rows().size()) {
+      // Only the index can make the cursor that continues after a shorter page.
+      return page(listing, fit, filter);
     }
-  }
-
-  /** Gives the draft its name, and returns how many files it replaced. */
-  private int install(Change.Put put, NavigableSet<BlobName> names) throws IOException {
-    Path folder = tree.folderOf(put.subject());
-    if (names.isEmpty()) {
-      Files.createDirectories(folder);
-      unsynced.add(tree.bucket(BlobTree.bucketOf(put.subject())));
+    for (StoredRow row : indexed.rows()) {
+      withBytes(row, filter).ifPresent(rows::add);
     }
-    BlobName name = new BlobName(put.key(), put.generation(), put.offset());
-    unsynced.add(Files.move(tree.draft(), name.in(folder), ATOMIC_MOVE));
-    names.remove(name);
-    Collection<BlobName> others =
-        names.subSet(BlobName.before(put.key()), BlobName.after(put.key()));
-    int replaced = unlink(folder, others);
-    others.clear();
-    names.add(name);
-    return replaced;
+    return new Page(rows, indexed.next());
   }
 
-  private int delete(Change.Delete delete, NavigableSet<BlobName> names) throws IOException {
-    BlobName bound = new BlobName(delete.key(), delete.generation(), delete.offset());
-    Collection<BlobName> older = names.subSet(BlobName.before(delete.key()), bound);
-    int removed = remove(tree.folderOf(delete.subject()), older);
-    older.clear();
-    return removed;
-  }
-
-  /** Removes the subject's folder with its last blob, because its name is the subject's id. */
-  private int remove(Path folder, Collection<BlobName> names) throws IOException {
-    int removed = unlink(folder, names);
+  /** Looks the key up again if its pack has been deleted meanwhile. */
+  private Optional<StoredRow> withBytes(StoredRow row, ReadFilter filter) throws IOException {
     try {
-      Files.deleteIfExists(folder);
-    } catch (DirectoryNotEmptyException e) {
-      return removed;
-    }
-    unsynced.forget(folder);
-    unsynced.add(Objects.requireNonNull(folder.getParent()));
-    return removed;
-  }
-
-  private int unlink(Path folder, Collection<BlobName> names) throws IOException {
-    List<Path> files = names.stream().map(name -> name.in(folder)).toList();
-    threads.forEach(files, Files::delete);
-    files.forEach(unsynced::forget);
-    unsynced.add(folder);
-    return names.size();
-  }
-
-  private static void shareIfPresent(Path file, Path folder) throws IOException {
-    try {
-      Snapshots.share(file, folder);
-    } catch (NoSuchFileException e) {
-      // Whatever removed it came after the flush, so it will be replayed on the copy.
-      if (Files.exists(file)) {
-        throw e;
+      Value value = packs.read(Extent.of(row));
+      return Optional.of(
+          new StoredRow(row.offset(), row.subject(), row.generation(), row.key(), value, 0));
+    } catch (NoSuchFileException gone) {
+      Optional<StoredRow> now = index.get(row.subject(), row.key(), filter);
+      if (now.equals(Optional.of(row))) {
+        throw gone;
       }
+      return now.isEmpty() ? now : withBytes(now.get(), filter);
     }
   }
 }

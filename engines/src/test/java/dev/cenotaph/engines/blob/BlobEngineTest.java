@@ -7,18 +7,27 @@ import static dev.cenotaph.engines.Rows.readAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.Rows;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,46 +71,96 @@ class BlobEngineTest extends RowEngineContract {
   }
 
   @Test
-  void longestNamesFitAndASweepLeavesNoTraceOfThem() throws IOException {
-    String id = "../".repeat(42) + "..";
-    try (RowEngine blobs = open(root.resolve("blobs"))) {
-      List<Path> empty = everyPath();
-      blobs.apply(List.of(put(Long.MAX_VALUE - 1, id, Long.MAX_VALUE, id, "v")));
-      assertThat(blobs.get(id, id, SHOW_ALL)).isPresent();
-
-      blobs.sweep(everyRowOf(id), 10);
-
-      assertThat(everyPath()).isEqualTo(empty);
-    }
-  }
-
-  @Test
   void replayMendsWhatAPowerCutLeft() throws IOException {
-    Path folder = new BlobTree(root).folderOf("ann");
     Change.Put newer = put(2, "ann", 1, "k", "newer");
     try (RowEngine blobs = open(root)) {
       blobs.apply(List.of(put(1, "ann", 1, "k", "older"), newer));
+      blobs.flush();
     }
-    Files.writeString(new BlobName("k", 1, 1).in(folder), "older");
-    Files.writeString(new BlobName("k", 1, 2).in(folder), "");
-    Files.writeString(new BlobTree(root).draft(), "half");
+    Files.writeString(Iterables.getOnlyElement(packs()), "olderne");
 
     try (RowEngine blobs = open(root)) {
       blobs.apply(List.of(newer));
-
       assertThat(readAll(10, at -> blobs.scan(at, 10, SHOW_ALL))).containsExactly(newer);
       assertThat(blobs.verifier().count(everyRowOf("ann"))).containsExactly(1);
     }
   }
 
   @Test
-  void verifierAndSweeperFindAFileThatTheEngineNeverWrote() throws IOException {
+  void aRowThatAPowerCutLeftWithoutBytesDoesNotShieldSweptOnes() throws IOException {
     try (RowEngine blobs = open(root)) {
-      blobs.apply(List.of(put(1, "ann", 1, "k", "v")));
-      Files.writeString(new BlobName("planted", 1, 9).in(new BlobTree(root).folderOf("ann")), "v");
+      blobs.apply(List.of(put(1, "ann", 1, "k", "aaaa"), put(2, "bo", 1, "k", "bbbb")));
+      blobs.sweep(everyRowOf("ann"), 10);
+      blobs.flush();
+    }
+    Files.writeString(Iterables.getOnlyElement(packs()), "aaaa");
 
-      assertThat(blobs.verifier().count(everyRowOf("ann"))).containsExactly(2);
-      assertThat(blobs.sweep(everyRowOf("ann"), 10)).containsExactly(2);
+    try (RowEngine blobs = open(root)) {
+      blobs.purge(purge(Throttle.NONE));
+    }
+    assertThat(packs()).isEmpty();
+  }
+
+  @Test
+  void damagedBytesAreAnErrorEvenAfterAPurgeHasMovedThem() throws IOException {
+    try (RowEngine blobs = open(root)) {
+      blobs.apply(List.of(put(1, "ann", 1, "k", "aaaa"), put(2, "bo", 1, "k", "bbbb")));
+      blobs.sweep(everyRowOf("ann"), 10);
+      blobs.flush();
+      Files.writeString(Iterables.getOnlyElement(packs()), "aaaabxbb");
+
+      blobs.purge(purge(Throttle.NONE));
+
+      assertThat(Iterables.getOnlyElement(packs())).hasContent("bxbb");
+      assertThatIOException()
+          .isThrownBy(() -> blobs.get("bo", "k", SHOW_ALL))
+          .withMessageContaining("damaged");
+    }
+  }
+
+  @Test
+  void aMoveNeitherUndoesAWriteNorBringsBackASweptRow() throws IOException {
+    try (RowEngine blobs = open(root)) {
+      blobs.apply(
+          List.of(
+              put(1, "ann", 1, "k", "a"), put(2, "bo", 1, "k", "b"), put(3, "cy", 1, "k", "c")));
+      blobs.sweep(everyRowOf("ann"), 10);
+      blobs.flush();
+      Change.Put newer = put(4, "bo", 1, "k", "newer");
+      Io.Action onceCopied =
+          () -> {
+            if (packs().size() == 2) {
+              blobs.apply(List.of(newer));
+              blobs.sweep(everyRowOf("cy"), 10);
+            }
+          };
+
+      blobs.purge(purge(() -> Io.run(onceCopied)));
+
+      assertThat(readAll(10, at -> blobs.scan(at, 10, SHOW_ALL))).containsExactly(newer);
+    }
+  }
+
+  @Test
+  void overwrittenBlobsGiveTheirSpaceBackWithoutAPurge() throws Exception {
+    Value value = new Value.InMemory(ByteString.copyFrom(new byte[Limits.VALUE_BYTES]));
+    Change.Put kept = put(1, "bo", 1, "k", "kept");
+    try (RowEngine blobs = open(root)) {
+      blobs.apply(List.of(kept));
+      for (int i = 2; i < 4 + Packs.PACK_BYTES / Limits.VALUE_BYTES; i++) {
+        blobs.apply(List.of(new Change.Put(i, "ann", 1, "k", value)));
+      }
+      Path full = Collections.max(packs(), Comparator.comparingLong(p -> p.toFile().length()));
+
+      blobs.flush();
+
+      for (int waits = 0; Files.exists(full) && waits < 6000; waits++) {
+        assertThat(blobs.get("bo", "k", SHOW_ALL).orElseThrow().value()).isEqualTo(kept.value());
+        Thread.sleep(10);
+      }
+      assertThat(full).doesNotExist();
+      assertThat(blobs.get("bo", "k", SHOW_ALL).orElseThrow().value()).isEqualTo(kept.value());
+      assertThat(blobs.get("ann", "k", SHOW_ALL).orElseThrow().value()).isEqualTo(value);
     }
   }
 
@@ -113,9 +172,11 @@ class BlobEngineTest extends RowEngineContract {
     assertThatIOException().isThrownBy(() -> open(root)).withMessageContaining("format");
   }
 
-  private List<Path> everyPath() throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      return paths.sorted().toList();
-    }
+  private List<Path> packs() throws IOException {
+    return MoreFiles.listFiles(root.resolve("packs"));
+  }
+
+  private static Purge purge(Throttle throttle) {
+    return new Purge(Long.MAX_VALUE, Rows.tombstones(Map.of()), throttle);
   }
 }

@@ -15,7 +15,12 @@ public final class StrayEntry {
         Batch batch = rocks.newBatch()) {
       byte[] key = RowKeys.of(row.subject(), row.key());
       key[0] ^= 1;
-      batch.value(2 * Long.BYTES).putLong(row.generation()).putLong(row.offset());
+      byte[] value = row.value().load().toByteArray();
+      batch
+          .value(2 * Long.BYTES + value.length)
+          .putLong(row.generation())
+          .putLong(row.offset())
+          .put(value);
       batch.put(rocks.table(family), key);
       batch.write();
       rocks.flush();

@@ -49,10 +49,6 @@ public final class Folders {
   /** In parallel, so that the file system can commit many small files together. */
   static void sync(Path folder) throws IOException {
     List<Path> paths = walk(folder);
-    if (paths.size() > DurableFiles.MOST_SINGLE_SYNCS) {
-      DurableFiles.syncFileSystem(folder);
-      return;
-    }
     try {
       paths.parallelStream().forEach(path -> Io.run(() -> DurableFiles.sync(path)));
     } catch (UncheckedIOException e) {

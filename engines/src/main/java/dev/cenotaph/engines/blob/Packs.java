@@ -1,0 +1,175 @@
+package dev.cenotaph.engines.blob;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Snapshots;
+import dev.cenotaph.engines.TrickleFile;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.Limits;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that hold blobs' bytes, end to end and with nothing else. A pack is written once, and
+ * is then <em>sealed</em>: synced, and never changed. Thread-safe.
+ */
+final class Packs {
+  static final int PACK_BYTES = 64 << 20;
+
+  private static final byte[] FORMAT = "cenotaph blobs 2\n".getBytes(US_ASCII);
+
+  private final Path folder;
+  private final Map<Long, Long> sealedSizes = new ConcurrentHashMap<>();
+
+  /** After a power cut the index may name a pack that was lost, so no name is used twice. */
+  private final SecureRandom names = new SecureRandom();
+
+  Packs(Path root) throws IOException {
+    folder = root.resolve("packs");
+    Path format = root.resolve("format");
+    if (!Files.exists(format)) {
+      DurableFiles.createFolder(folder);
+      DurableFiles.replace(format, FORMAT);
+    } else if (!Arrays.equals(Files.readAllBytes(format), FORMAT)) {
+      throw new IOException(format + " names a format that this release cannot read");
+    }
+    for (Path file : MoreFiles.listFiles(folder)) {
+      sealedSizes.put(
+          HexFormat.fromHexDigitsToLong(String.valueOf(file.getFileName())), Files.size(file));
+    }
+  }
+
+  /** The sealed packs as they are now, with their sizes in bytes. */
+  Map<Long, Long> sealed() {
+    return Map.copyOf(sealedSizes);
+  }
+
+  /** Throws {@link java.nio.file.NoSuchFileException} if a small blob's pack has been deleted. */
+  Value read(Extent extent) throws IOException {
+    if (extent.length() > Limits.VALUE_BYTES) {
+      return new Value.InFile(file(extent.pack()), extent.length());
+    }
+    ByteString bytes = readUnchecked(extent);
+    if (checksum(bytes) != extent.checksum()) {
+      throw new IOException(file(extent.pack()) + " is damaged");
+    }
+    return new Value.InMemory(bytes);
+  }
+
+  /** Fills a new folder with the sealed packs. None is deleted between the two steps. */
+  synchronized void snapshot(Path root, Io.Action first) throws IOException {
+    Path to = new Packs(root).folder;
+    first.run();
+    for (long pack : sealed().keySet()) {
+      Snapshots.share(file(pack), to);
+    }
+    DurableFiles.sync(to);
+  }
+
+  synchronized void delete(Collection<Long> packs) throws IOException {
+    for (long pack : packs) {
+      Files.deleteIfExists(file(pack));
+    }
+    DurableFiles.sync(folder);
+    sealedSizes.keySet().removeAll(packs);
+  }
+
+  private ByteString readUnchecked(Extent extent) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+    if (bytes.hasRemaining()) {
+      try (FileChannel file = FileChannel.open(file(extent.pack()))) {
+        while (bytes.hasRemaining()) {
+          if (file.read(bytes, (long) extent.start() + bytes.position()) < 0) {
+            throw new EOFException(file(extent.pack()) + " is cut short");
+          }
+        }
+      }
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
+  }
+
+  private Path file(long pack) {
+    return folder.resolve(HexFormat.of().toHexDigits(pack));
+  }
+
+  private static int checksum(ByteString bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.asReadOnlyByteBuffer());
+    return (int) crc.getValue();
+  }
+
+  /** Fills one pack after another, for one thread at a time. What it adds can be read at once. */
+  final class Writer implements AutoCloseable {
+    private @Nullable TrickleFile out;
+    private long pack;
+    private int size;
+
+    Extent add(Value value) throws IOException {
+      if (value.size() > Limits.VALUE_BYTES) {
+        try (Writer alone = new Writer();
+            InputStream in = value.open()) {
+          return alone.append(in, 0);
+        }
+      }
+      ByteString bytes = value.load();
+      return append(bytes.newInput(), checksum(bytes));
+    }
+
+    /** Keeps the old checksum, so that damage is neither hidden nor in the way. */
+    Extent copy(Extent small) throws IOException {
+      return append(readUnchecked(small).newInput(), small.checksum());
+    }
+
+    /** Makes all that was added durable. The next blob begins a new pack. */
+    void seal() {
+      if (out != null) {
+        try {
+          out.close();
+          DurableFiles.sync(folder);
+          sealedSizes.put(pack, Files.size(file(pack)));
+        } catch (IOException e) {
+          Fatal.halt("Cannot sync a pack of blobs", e);
+        }
+        out = null;
+      }
+    }
+
+    @Override
+    public void close() {
+      seal();
+    }
+
+    private Extent append(InputStream bytes, int checksum) throws IOException {
+      if (size >= PACK_BYTES) {
+        seal();
+      }
+      if (out == null) {
+        pack = names.nextLong();
+        size = 0;
+        out = new TrickleFile(file(pack));
+      }
+      int start = size;
+      size += Math.toIntExact(bytes.transferTo(out));
+      return new Extent(pack, start, size - start, checksum);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.cenotaph.engines.blob;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.StoredRow;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Changes the index and the packs together, for the engine loop and the collector in turn. */
+final class Shelf {
+  /** A row as the index had it, and the place of a copy of its bytes. */
+  record Move(StoredRow from, Extent to) {}
+
+  private final RowEngine index;
+  private final Packs packs;
+  private final Packs.Writer writer;
+  private final Lock turn = new ReentrantLock(true);
+
+  Shelf(RowEngine index, Packs packs) {
+    this.index = index;
+    this.packs = packs;
+    writer = packs.new Writer();
+  }
+
+  void apply(List<Change> changes) throws IOException {
+    inTurn(
+        () -> {
+          List<Change> indexed = new ArrayList<>(changes.size());
+          for (Change change : changes) {
+            indexed.add(
+                change instanceof Change.Put put
+                    ? new Change.Put(
+                        put.offset(),
+                        put.subject(),
+                        put.generation(),
+                        put.key(),
+                        writer.add(put.value()).toValue())
+                    : change);
+          }
+          index.apply(indexed);
+          return true;
+        });
+  }
+
+  /** Leaves alone a row that has been replaced or removed since it was copied. */
+  void move(List<Move> moves) throws IOException {
+    inTurn(
+        () -> {
+          List<Change> moved = new ArrayList<>();
+          for (Move move : moves) {
+            StoredRow row = move.from();
+            if (index.get(row.subject(), row.key(), subject -> 0).equals(Optional.of(row))) {
+              moved.add(
+                  new Change.Put(
+                      row.offset(),
+                      row.subject(),
+                      row.generation(),
+                      row.key(),
+                      move.to().toValue()));
+            }
+          }
+          index.apply(moved);
+          return true;
+        });
+  }
+
+  /** Seals every blob so far, and gives the sealed packs, in which no write will land any more. */
+  Map<Long, Long> seal() throws IOException {
+    return inTurn(
+        () -> {
+          writer.seal();
+          return packs.sealed();
+        });
+  }
+
+  void flush() throws IOException {
+    seal();
+    index.flush();
+  }
+
+  <T> T inTurn(Io.Call<T> change) throws IOException {
+    turn.lock();
+    try {
+      return change.call();
+    } finally {
+      turn.unlock();
+    }
+  }
+}
