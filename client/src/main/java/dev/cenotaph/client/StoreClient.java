@@ -9,6 +9,8 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CatchUpReply;
 import dev.cenotaph.protocol.v1.CatchUpRequest;
+import dev.cenotaph.protocol.v1.CountEachReply;
+import dev.cenotaph.protocol.v1.CountEachRequest;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
@@ -168,6 +170,14 @@ public final class StoreClient {
   public CompletableFuture<Long> count(String subject) {
     CountRequest request = CountRequest.newBuilder().setSubject(Ids.subject(subject)).build();
     return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
+  }
+
+  /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */
+  public CompletableFuture<List<Long>> countEach(int shard, List<String> subjects) {
+    CountEachRequest.Builder request = CountEachRequest.newBuilder();
+    subjects.forEach(subject -> request.addSubjects(Ids.subject(subject)));
+    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), request.build())
+        .thenApply(CountEachReply::getRowsList);
   }
 
   /**

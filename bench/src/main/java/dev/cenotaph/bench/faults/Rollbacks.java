@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 
 /** Gathers the evidence that a restore or an old disk brought erased rows back, and served none. */
 public final class Rollbacks {
-  private static final int COUNTS_AT_ONCE = 128;
   private static final int PROBES_AT_ONCE = 8;
   private static final long PROBE_GAP_MS = 10;
   private static final long PROBING_ONCE_BACK_US = 2 * US_PER_S;
@@ -68,7 +67,7 @@ public final class Rollbacks {
 
   /** Counts the rows of every subject to be erased, on each node that will be rolled back. */
   public void takeCensus() throws InterruptedException {
-    Throttle throttle = new Throttle(run.tasks, COUNTS_AT_ONCE);
+    Throttle throttle = new Throttle(run.tasks, Probes.SUBJECTS_COUNTED_AT_ONCE);
     Targets targets = new Targets(run.stores.cluster());
     run.workload.faultsInTime().stream()
         .filter(fault -> fault.action() == Action.RESTORE || fault.action() == Action.OLD_DISK)

@@ -19,7 +19,6 @@ public final class ErasureTraffic {
   private static final int SUBJECTS_PER_REQUEST = 1000;
   private static final int READ_BACK_PER_REQUEST = 2;
   private static final long LOOK_AFTER_US = 300_000;
-  private static final int SUBJECTS_COUNTED_AT_ONCE = 8;
 
   private final Run run;
   private final AuthorityClient authority;
@@ -50,7 +49,7 @@ public final class ErasureTraffic {
     this.writer = writer;
     this.probes = probes;
     authority = clients.authority();
-    counting = new Throttle(run.tasks, SUBJECTS_COUNTED_AT_ONCE);
+    counting = new Throttle(run.tasks, Probes.SUBJECTS_COUNTED_AT_ONCE);
     erasures = run.plan.targets().stream().map(Erasure::new).toList();
   }
 

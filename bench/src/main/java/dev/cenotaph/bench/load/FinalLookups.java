@@ -18,21 +18,25 @@ import java.util.stream.IntStream;
  */
 public record FinalLookups(Run run, Clients clients, Probes probes, Operator operator) {
   /** Each has a blocking HTTP call in flight. */
-  public static final int SUBJECTS_AT_ONCE = 32;
+  public static final int SUBJECTS_AT_ONCE = 64;
 
   private static final int SAMPLE_OF_SET_UP = 200;
 
   public void lookUp() throws InterruptedException {
     int fromSetUp = run.workload.subjects().alreadyErased();
     int sample = Math.min(fromSetUp, SAMPLE_OF_SET_UP);
-    Throttle throttle = new Throttle(run.tasks, SUBJECTS_AT_ONCE);
+    Throttle counting = new Throttle(run.tasks, Probes.SUBJECTS_COUNTED_AT_ONCE);
+    Throttle asking = new Throttle(run.tasks, SUBJECTS_AT_ONCE);
     IntStream.concat(
             run.plan.targets().stream().mapToInt(Target::subject),
             IntStream.range(0, sample).map(i -> run.population.erased(i * (fromSetUp / sample))))
         .forEach(
-            subject ->
-                throttle.submit(() -> counts(subject).thenCompose(done -> intents(subject))));
-    throttle.drain();
+            subject -> {
+              counting.submit(() -> counts(subject));
+              asking.submit(() -> intents(subject));
+            });
+    counting.drain();
+    asking.drain();
   }
 
   private CompletableFuture<Void> counts(int subject) {

@@ -12,14 +12,19 @@ import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** The requests that look for a subject's rows. Each puts what it finds in the history. */
 public final class Probes {
+  /** Enough for calls of many subjects each. */
+  public static final int SUBJECTS_COUNTED_AT_ONCE = 2048;
+
   private static final int PAGE_ROWS = 100;
   private static final int EXPORTS_AT_ONCE = 16;
   private static final ObjectReader EXPORTED_ROWS =
@@ -28,6 +33,7 @@ public final class Probes {
   private final Run run;
   private final Clients clients;
   private final Operator operator;
+  private final Map<Integer, Counts> countsByNode = new ConcurrentHashMap<>();
   private final Semaphore exports = new Semaphore(EXPORTS_AT_ONCE);
 
   public Probes(Run run, Clients clients, Operator operator) {
@@ -60,16 +66,11 @@ public final class Probes {
 
   /** The raw count, which is the subject's last if the final scan is over. */
   public CompletableFuture<Long> count(int store, int subject, boolean last) {
-    long sentUs = run.clock.nowUs();
-    return clients
-        .checking(store)
-        .count(run.names.subject(subject))
-        .thenApply(
-            rows -> {
-              run.history.add(
-                  new Event.Count(subject, store, rows, sentUs, run.clock.nowUs(), last));
-              return rows;
-            });
+    return countsByNode
+        .computeIfAbsent(
+            run.stores.owner(store, run.names.subject(subject)),
+            node -> new Counts(run, clients, node))
+        .count(subject, last);
   }
 
   /** Reads a subject from every store and, unless too many exports are waiting, exports it. */

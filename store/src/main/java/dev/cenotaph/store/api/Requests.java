@@ -6,6 +6,7 @@ import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -64,6 +65,16 @@ record Requests(Store store, int shard, MeterRegistry meters) {
   /** Any node may be asked: the answer is what it holds, whoever owns the subject. */
   CompletableFuture<Long> count(String subject) {
     return store.count(Ids.subject(subject));
+  }
+
+  Store.Query<long[]> countEach(List<String> subjects) {
+    checkArgument(
+        subjects.size() <= Limits.PAGE_ROWS,
+        "One call counts at most %s subjects",
+        Limits.PAGE_ROWS);
+    List<Target> everyRow =
+        subjects.stream().map(subject -> new Target(Ids.subject(subject), Long.MAX_VALUE)).toList();
+    return (engine, filter) -> engine.verifier().count(everyRow);
   }
 
   CompletableFuture<List<StoredRow>> take(long max, Duration visibility, Duration wait) {

@@ -2,11 +2,14 @@ package dev.cenotaph.store.api;
 
 import static java.lang.Integer.toUnsignedLong;
 
+import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.AckReply;
 import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountEachReply;
+import dev.cenotaph.protocol.v1.CountEachRequest;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
@@ -100,6 +103,15 @@ final class RowsService extends RowsGrpc.RowsImplBase {
         client,
         start(() -> requests.count(request.getSubject())),
         rows -> CountReply.newBuilder().setRows(rows).build());
+  }
+
+  @Override
+  public void countEach(CountEachRequest request, StreamObserver<CountEachReply> client) {
+    Callers.require(Role.values());
+    answer(
+        client,
+        start(() -> store.read(requests.countEach(request.getSubjectsList()))),
+        rows -> CountEachReply.newBuilder().addAllRows(Longs.asList(rows)).build());
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountEachRequest;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
@@ -181,6 +182,9 @@ class RowsServiceTest {
     assertThat(peer.list(ANNS_ROWS).getRowsList()).isEmpty();
     assertThat(auditor.count(CountRequest.newBuilder().setSubject("ann").build()).getRows())
         .isZero();
+    var many = CountEachRequest.newBuilder().addAllSubjects(Collections.nCopies(1000, "ann"));
+    assertThat(auditor.countEach(many.build()).getRowsList()).hasSize(1000).containsOnly(0L);
+    assertFails(Status.INVALID_ARGUMENT, () -> auditor.countEach(many.addSubjects("bo").build()));
     assertFails(Status.PERMISSION_DENIED, () -> auditor.list(ANNS_ROWS));
     assertFails(Status.PERMISSION_DENIED, () -> peer.write().read());
     assertFails(Status.PERMISSION_DENIED, () -> peer.upload().read());
