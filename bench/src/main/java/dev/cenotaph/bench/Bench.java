@@ -77,7 +77,7 @@ public final class Bench {
           new Session(
               started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
       try {
-        session.run();
+        session.run(options.startAt());
       } finally {
         started.tasks.close();
       }

@@ -3,6 +3,7 @@ package dev.cenotaph.bench;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.protocol.config.Lease;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param dir where to make the run's folder, or null for the system's temporary folder
  * @param basePort a fresh cluster's first port, or null to find free ones
  * @param lease what every store of a fresh cluster holds, or null for none
+ * @param startAt when the warm-up begins, or null for as soon as set-up is done
  * @param keep whether to keep the folder of a run that passes
  */
 public record Options(
@@ -20,4 +22,5 @@ public record Options(
     @Nullable Path dir,
     @Nullable Integer basePort,
     @Nullable Lease lease,
+    @Nullable Instant startAt,
     boolean keep) {}

@@ -27,6 +27,7 @@ import dev.cenotaph.bench.load.Writer;
 import dev.cenotaph.bench.measure.ProcessMeter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,10 +66,13 @@ final class Session {
     audit = new AuditTrail(run, clients, site.folder().resolve("refusals"));
   }
 
-  void run() throws IOException, InterruptedException {
+  void run(@Nullable Instant startAt) throws IOException, InterruptedException {
     startCluster();
     run.tasks.start(progress::keepReporting);
     setUp();
+    if (startAt != null) {
+      await(startAt);
+    }
     sendTraffic();
     settle();
     inspect();
@@ -118,6 +122,15 @@ final class Session {
     awaitReplicas();
     rollbacks.takeCensus();
     run.meters.retries.reset();
+  }
+
+  /** Load machines that began at different times would each meet less than the whole load. */
+  private void await(Instant startAt) throws IOException, InterruptedException {
+    if (Instant.now().isAfter(startAt)) {
+      throw new IOException("Set-up ended after " + startAt + "; give a later --start-at");
+    }
+    progress.phase("waiting until " + startAt);
+    run.clock.sleepUntil(run.clock.us(startAt));
   }
 
   private void sendTraffic() throws InterruptedException {

@@ -7,6 +7,7 @@ import dev.cenotaph.bench.Bench;
 import dev.cenotaph.bench.Options;
 import dev.cenotaph.bench.load.FinalLookups;
 import dev.cenotaph.bench.load.Operator;
+import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
@@ -92,6 +93,18 @@ final class BenchCommand implements Callable<Integer> {
           "Have every store rest on a lease of N s at all times, in place of the barrier.")
   @Nullable Integer leaseS;
 
+  @Option(
+      names = "--slice",
+      paramLabel = "K/N",
+      description = "Be load machine K, from 0, of N that share the workload and a --cluster.")
+  @Nullable String slice;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "After set-up, wait until this time, such as 2030-01-31T12:00:00Z.")
+  @Nullable Instant startAt;
+
   @Option(names = "--keep", description = "Keep the run's folder even if the run passes.")
   boolean keep;
 
@@ -122,7 +135,12 @@ final class BenchCommand implements Callable<Integer> {
     // The JDK keeps five idle connections to a server, and would open a new one for most look-ups.
     System.setProperty("http.maxConnections", Integer.toString(FinalLookups.SUBJECTS_AT_ONCE));
     Workload toRun = Workload.read(workload).with(seed, durationS, writesPerS);
-    return Bench.run(new Options(toRun, cluster, dir, basePort, lease, keep), Commands::new, log);
+    if (slice != null) {
+      checkArgument(cluster != null, "--slice needs a --cluster");
+      toRun = toRun.sliced(Slice.parse(slice));
+    }
+    return Bench.run(
+        new Options(toRun, cluster, dir, basePort, lease, startAt, keep), Commands::new, log);
   }
 
   private @Nullable Lease lease() {

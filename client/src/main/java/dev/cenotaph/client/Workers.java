@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,8 +28,15 @@ public final class Workers implements AutoCloseable {
   }
 
   public static Workers start(StoreClient queue, WorkerOptions options, Handler handler) {
+    return start(queue, shard -> true, options, handler);
+  }
+
+  /** Works on some shards alone. Each gets the part of the concurrency that it would among all. */
+  public static Workers start(
+      StoreClient queue, IntPredicate chosen, WorkerOptions options, Handler handler) {
     List<ShardWorker> shards =
         IntStream.range(0, queue.shards())
+            .filter(chosen)
             .mapToObj(shard -> new ShardWorker(queue, shard, options, handler))
             .toList();
     shards.forEach(ShardWorker::advance);

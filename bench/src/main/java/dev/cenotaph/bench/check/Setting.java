@@ -13,7 +13,10 @@ record Setting(Stores stores, Names names, Values values, List<Outage> outages, 
   Setting(Manifest manifest) {
     this(
         new Stores(manifest.cluster()),
-        new Names(manifest.workload().subjects().ids(), manifest.run()),
+        new Names(
+            manifest.workload().subjects().ids(),
+            manifest.workload().subjects().slice(),
+            manifest.run()),
         new Values(manifest.workload().writes()),
         manifest.outages(),
         new Findings());

@@ -13,16 +13,18 @@ import java.util.function.Consumer;
 public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
   private static final long POLL_MS = 250;
 
+  /** Among many nodes the polls are spread out, so that they are no load of their own. */
+  private static final long POLL_MS_PER_NODE = 10;
+
   public void watch() {
-    run.stores
-        .all()
-        .flatMap(store -> Arrays.stream(run.stores.nodes(store)))
-        .forEach(node -> run.tasks.start(() -> watch(node)));
+    int[] nodes = run.stores.all().flatMap(store -> Arrays.stream(run.nodes(store))).toArray();
+    long gapMs = Math.max(POLL_MS, nodes.length * POLL_MS_PER_NODE);
+    Arrays.stream(nodes).forEach(node -> run.tasks.start(() -> watch(node, gapMs)));
   }
 
-  private void watch(int node) throws InterruptedException {
+  private void watch(int node, long gapMs) throws InterruptedException {
     String name = run.stores.node(node).name();
-    for (boolean wasReady = true; ; Thread.sleep(POLL_MS)) {
+    for (boolean wasReady = true; ; Thread.sleep(gapMs)) {
       long askedUs = run.clock.nowUs();
       boolean ready = operator.sound(name);
       if (ready != wasReady) {

@@ -41,7 +41,7 @@ public final class FinalScan {
   public void scan() throws InterruptedException {
     List<CompletableFuture<Void>> scans = new ArrayList<>();
     for (int store : run.stores.all().toArray()) {
-      for (int node : run.stores.nodes(store)) {
+      for (int node : run.nodes(store)) {
         scans.add(run.tasks.start(() -> scan(store, node)));
       }
     }

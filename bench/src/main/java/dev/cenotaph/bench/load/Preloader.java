@@ -77,7 +77,7 @@ public final class Preloader {
     writer.drain();
     // A read waits for its engine, so traffic does not begin behind rows that are still unapplied.
     for (int store : run.stores.primaries().toArray()) {
-      for (int node : run.stores.nodes(store)) {
+      for (int node : run.nodes(store)) {
         NodeSpec spec = run.stores.node(node);
         run.tasks.await(
             run.tasks.insist(

@@ -41,7 +41,7 @@ public final class ReplicaWatch {
   public static List<ReplicaWatch> all(Run run, Clients clients, Writer writer) {
     List<ReplicaWatch> watches = new ArrayList<>();
     for (int store : run.stores.all().filter(s -> run.stores.primary(s) != s).toArray()) {
-      for (int node : run.stores.nodes(store)) {
+      for (int node : run.nodes(store)) {
         watches.add(new ReplicaWatch(run, clients, writer, node));
       }
     }

@@ -1,5 +1,7 @@
 package dev.cenotaph.bench.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.history.Recorder;
 import dev.cenotaph.bench.measure.Failures;
@@ -16,6 +18,7 @@ import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** What every part of one run shares. */
 public final class Run {
@@ -41,7 +44,8 @@ public final class Run {
   public Run(Workload workload, ClusterMap cluster, int tag, History recordTo) throws IOException {
     this.workload = workload;
     stores = new Stores(cluster);
-    names = new Names(workload.subjects().ids(), tag);
+    names = new Names(workload.subjects().ids(), workload.subjects().slice(), tag);
+    checkQueuesAreNotShared();
     values = new Values(workload.writes());
     mix = new Mix(workload.writes().mix(), stores);
     plan = Plan.draw(workload);
@@ -54,6 +58,27 @@ public final class Run {
         setUpRows + (long) (workload.writes().perS() * (workload.warmupS() + workload.durationS()));
     history =
         new Recorder(recordTo, writes * EVENTS_PER_WRITE + workload.subjects().alreadyErased());
+  }
+
+  /** A store's nodes that can hold any of this run's subjects. */
+  public int[] nodes(int store) {
+    int[] all = stores.nodes(store);
+    return IntStream.range(0, all.length)
+        .filter(shard -> workload.subjects().slice().reaches(shard, all.length))
+        .map(shard -> all[shard])
+        .toArray();
+  }
+
+  /** A worker that took another slice's job would make it look lost there. */
+  private void checkQueuesAreNotShared() {
+    int slices = workload.subjects().slice().count();
+    for (int queue : WorkerTraffic.queues(stores)) {
+      checkArgument(
+          workload.workers().count() == 0 || stores.nodes(queue).length % slices == 0,
+          "With workers and %s slices, the shards of %s must be a multiple of that",
+          slices,
+          stores.name(queue));
+    }
   }
 
   /** The next of the sources that follow from the workload's seed. */

@@ -3,10 +3,12 @@ package dev.cenotaph.bench.load;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.client.Job;
 import dev.cenotaph.client.Outcome;
+import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.client.WorkerListener;
 import dev.cenotaph.client.WorkerOptions;
 import dev.cenotaph.client.Workers;
@@ -54,14 +56,18 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
     int[] queues = queues(run.stores);
     Duration visibility =
         VISIBILITY_BEYOND_HOLD.plusMillis((long) run.workload.workers().holdMs().max());
+    Slice slice = run.workload.subjects().slice();
     List<Workers> started = new ArrayList<>();
     for (int i = 0; i < queues.length; i++) {
       int count = (run.workload.workers().count() + i) / queues.length;
       if (count > 0) {
         WorkerTraffic traffic = new WorkerTraffic(run, clients, writer, queues[i]);
         WorkerOptions options =
-            new WorkerOptions(count, visibility, ForkJoinPool.commonPool(), traffic);
-        started.add(Workers.start(clients.store(traffic.client(), queues[i]), options, traffic));
+            new WorkerOptions(
+                count * slice.count(), visibility, ForkJoinPool.commonPool(), traffic);
+        StoreClient queue = clients.store(traffic.client(), queues[i]);
+        started.add(
+            Workers.start(queue, shard -> slice.reaches(shard, queue.shards()), options, traffic));
       }
     }
     run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));

@@ -7,7 +7,7 @@ import java.util.UUID;
 
 /**
  * Turns the numbers of subjects and keys into ids, and back. Subject ids hold the run's tag, so
- * runs on one cluster do not meet.
+ * runs on one cluster do not meet. An id that would miss the run's slice is salted until it hits.
  */
 public final class Names {
   /** The number of a subject or key that this run did not make. */
@@ -17,26 +17,38 @@ public final class Names {
   private static final int KEY_RADIX = 36;
 
   private final IdShape shape;
+  private final Slice slice;
   private final long run;
   private final String prefix;
 
-  public Names(IdShape shape, int run) {
+  public Names(IdShape shape, Slice slice, int run) {
     this.shape = shape;
+    this.slice = slice;
     this.run = run;
     prefix = "c" + Integer.toUnsignedString(run, KEY_RADIX) + "-";
   }
 
   public String subject(int number) {
+    String id = salted(number, 0);
+    for (long salt = 1; !slice.holds(id); salt++) {
+      id = salted(number, salt);
+    }
+    return id;
+  }
+
+  private String salted(int number, long salt) {
     if (shape == IdShape.SEQUENTIAL) {
-      return prefix + number;
+      return salt == 0 ? prefix + number : prefix + number + "." + salt;
     }
     long high = Values.mix((run << 32 | number) + 1);
-    return new UUID(high, Values.mix(high) ^ number).toString();
+    return new UUID(high, Values.mix(high) ^ (salt << 32 | number)).toString();
   }
 
   public int subjectNumber(String id) {
     if (shape == IdShape.SEQUENTIAL) {
-      Integer number = id.startsWith(prefix) ? Ints.tryParse(id.substring(prefix.length())) : null;
+      int end = id.indexOf('.') < 0 ? id.length() : id.indexOf('.');
+      Integer number =
+          id.startsWith(prefix) ? Ints.tryParse(id.substring(prefix.length(), end)) : null;
       return number == null || number < 0 ? FOREIGN : number;
     }
     if (id.length() != UUID_LENGTH) {
@@ -45,7 +57,7 @@ public final class Names {
     try {
       UUID uuid = UUID.fromString(id);
       long high = uuid.getMostSignificantBits();
-      long number = Values.mix(high) ^ uuid.getLeastSignificantBits();
+      long number = (Values.mix(high) ^ uuid.getLeastSignificantBits()) & 0xFFFF_FFFFL;
       return number >>> 31 == 0 && high == Values.mix((run << 32 | number) + 1)
           ? (int) number
           : FOREIGN;

@@ -53,6 +53,48 @@ public record Workload(
     return Json.parse(tree.toString().getBytes(UTF_8), Workload.class);
   }
 
+  /** One load machine's part of this workload. The whales go to the first. */
+  public Workload sliced(Slice slice) {
+    checkArgument(faultsInTime().isEmpty(), "A sliced workload can list no faults");
+    int parts = slice.count();
+    return new Workload(
+        seed + slice.index(),
+        warmupS,
+        durationS,
+        topology,
+        new Subjects(
+            (int) slice.share(subjects.count),
+            subjects.zipf,
+            subjects.ids,
+            (int) slice.share(subjects.alreadyErased),
+            slice),
+        new Preload(
+            slice.share(preload.rows),
+            preload.rowsPerTarget,
+            slice.index() == 0 ? preload.whales : List.of()),
+        new Writes(
+            writes.perS / parts,
+            writes.mix,
+            writes.valueBytes,
+            writes.blobBytes,
+            (int) Math.max(1, slice.share(writes.clients)),
+            writes.overwriteShare,
+            writes.bursts,
+            writes.staleShare),
+        new Reads(reads.perS / parts, reads.erasedShare),
+        new Erasures(
+            erasures.perMin / parts,
+            erasures.hotShare,
+            erasures.duplicateShare,
+            erasures.bursts.stream()
+                .map(burst -> new ErasureBurst(burst.atS, (int) slice.share(burst.count)))
+                .toList(),
+            erasures.reopenShare),
+        new Workers(
+            (int) slice.share(workers.count), slice.share(workers.backlogJobs), workers.holdMs),
+        faults);
+  }
+
   /** The faults that begin before the run ends, which a shorter duration may leave fewer of. */
   public List<Fault> faultsInTime() {
     return faults.stream().filter(fault -> fault.atS() < durationS).toList();
@@ -76,7 +118,7 @@ public record Workload(
   }
 
   /** The population. */
-  public record Subjects(int count, double zipf, IdShape ids, int alreadyErased) {
+  public record Subjects(int count, double zipf, IdShape ids, int alreadyErased, Slice slice) {
     private static final int MOST = 2_000_000_000;
 
     public Subjects {
@@ -85,6 +127,7 @@ public record Workload(
       checkArgument(
           alreadyErased >= 0 && alreadyErased < count, "already_erased must be below count");
       ids = requireNonNullElse(ids, IdShape.SEQUENTIAL);
+      slice = requireNonNullElse(slice, Slice.WHOLE);
     }
   }
 

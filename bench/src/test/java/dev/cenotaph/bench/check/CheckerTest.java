@@ -35,6 +35,7 @@ import dev.cenotaph.bench.history.Manifest;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.history.Recorder;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.bench.workload.Workload;
@@ -105,7 +106,8 @@ class CheckerTest {
   @Test
   void completionWaitsForAnOwnerThatIsDown() throws IOException {
     int ledger = STORES.number("ledger");
-    int owner = STORES.owner(ledger, new Names(WORKLOAD.subjects().ids(), 0).subject(ANN));
+    int owner =
+        STORES.owner(ledger, new Names(WORKLOAD.subjects().ids(), Slice.WHOLE, 0).subject(ANN));
     int other = STORES.nodes(ledger)[1 - STORES.node(owner).shard()];
     outages.add(new Outage(STORES.node(other).name(), 50, 400));
     outages.add(new Outage("authority-0", 50, 400));

@@ -9,12 +9,16 @@ import dev.cenotaph.bench.faults.Targets;
 import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.bench.workload.Workload.IdShape;
 import dev.cenotaph.bench.workload.Workload.WriteBurst;
+import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
@@ -82,11 +86,39 @@ class WorkloadTest {
   @Test
   void aRunKnowsItsOwnSubjectsOnly() {
     for (IdShape shape : IdShape.values()) {
-      Names names = new Names(shape, -3);
+      Names names = new Names(shape, Slice.WHOLE, -3);
       assertThat(names.subjectNumber(names.subject(123_456))).isEqualTo(123_456);
-      assertThat(names.subjectNumber(new Names(shape, 4).subject(1))).isEqualTo(Names.FOREIGN);
+      assertThat(names.subjectNumber(new Names(shape, Slice.WHOLE, 4).subject(1)))
+          .isEqualTo(Names.FOREIGN);
       assertThat(names.subjectNumber("x".repeat(36))).isEqualTo(Names.FOREIGN);
     }
+  }
+
+  @Test
+  void aSliceKeepsToItsOwnShardsAndKnowsItsSubjects() {
+    Slice slice = Slice.parse("3/4");
+    for (IdShape shape : IdShape.values()) {
+      Names names = new Names(shape, slice, 9);
+      Set<Integer> shards = new HashSet<>();
+      for (int number = 0; number < 1000; number++) {
+        assertThat(names.subjectNumber(names.subject(number))).isEqualTo(number);
+        shards.add(Ids.shard(names.subject(number), 6));
+      }
+      assertThat(shards).containsExactlyInAnyOrder(1, 3, 5);
+    }
+    assertThat(IntStream.range(0, 6).filter(shard -> slice.reaches(shard, 6)))
+        .containsExactly(1, 3, 5);
+  }
+
+  @Test
+  void theSlicesAddUpToTheWorkload() {
+    Workload whole = Fixtures.workload("");
+    List<Workload> parts =
+        IntStream.range(0, 7).mapToObj(index -> whole.sliced(new Slice(index, 7))).toList();
+    assertThat(parts.stream().mapToInt(part -> part.subjects().count()).sum())
+        .isEqualTo(whole.subjects().count());
+    assertThat(parts.stream().mapToDouble(part -> part.writes().perS()).sum())
+        .isCloseTo(whole.writes().perS(), within(1e-6));
   }
 
   @Test
