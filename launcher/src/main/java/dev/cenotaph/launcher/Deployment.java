@@ -124,7 +124,8 @@ public final class Deployment {
         grants,
         keys.ca().certify(node.name(), host.address()),
         node.store() == null ? null : host.foldersOf(node.name()),
-        node.store() == null ? WebhooksFile.read(dir) : List.of());
+        node.store() == null ? WebhooksFile.read(dir) : List.of(),
+        host.relayOf(node));
   }
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {

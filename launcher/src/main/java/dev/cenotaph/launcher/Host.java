@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dir where its bundle will be, and its nodes' data with it
  * @param logDir where its stores keep their logs and audit spools, if not under {@code dir}
  * @param backupDir likewise for their backups
+ * @param relay the store node, here or elsewhere, through which its store nodes send barriers
  */
 record Host(
     String address,
@@ -28,7 +30,8 @@ record Host(
     @Nullable Integer basePort,
     @Nullable String dir,
     @Nullable String logDir,
-    @Nullable String backupDir) {
+    @Nullable String backupDir,
+    @Nullable String relay) {
   private static final String DEFAULT_DIR = "/var/lib/cenotaph";
 
   Host {
@@ -65,6 +68,10 @@ record Host(
   /** By default every interface, since a machine's own name often resolves to its loopback. */
   String listensOn() {
     return requireNonNullElse(bind, NodeConfig.isLoopback(address) ? address : "0.0.0.0");
+  }
+
+  @Nullable String relayOf(NodeSpec node) {
+    return node.store() == null || node.name().equals(relay) ? null : relay;
   }
 
   int firstPort() {

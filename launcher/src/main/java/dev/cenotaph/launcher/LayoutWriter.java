@@ -64,7 +64,8 @@ final class LayoutWriter {
               grants,
               null,
               node.store() == null ? null : createStoreFolders(folder),
-              node.store() == null ? webhooks : List.of()));
+              node.store() == null ? webhooks : List.of(),
+              null));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
     Secrets.write(Layout.clusterFile(dir), cluster);

@@ -116,6 +116,8 @@ class DeploymentTest {
         "\"ledger\"] | \"ledger-0\"] | ledger-1 must be on exactly one host",
         "\"authority-1\"] | \"authority-1\", \"ledger-0\"] | ledger-0 must be on exactly one host",
         "\"authority-1\"] | \"authority-1\", \"leger\"] | no node or store",
+        "\"authority-1\"] | \"authority-1\"], \"relay\": \"authority-0\" | is no store node",
+        "\"authority-1\"] | \"authority-1\"], \"relay\": \"ledger-0\" | its own host must name it",
         "192.0.2.1 | a.example | two hosts",
         "192.0.2.1 | ../up | a DNS name or an IP address",
         "192.0.2.1 | b.example:80 | with no port",

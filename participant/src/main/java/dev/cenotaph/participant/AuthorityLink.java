@@ -20,6 +20,11 @@ import java.util.function.ObjIntConsumer;
 public interface AuthorityLink {
   int members();
 
+  /** Whether the node has a relay. Barriers reach that as member number {@link #members}. */
+  default boolean hasRelay() {
+    return false;
+  }
+
   /** Sets where barrier replies and notices go, with their member. Called before any barrier. */
   void listen(ObjIntConsumer<BarrierReply> listener);
 

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Lease;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
  * to all if it is slow to pass. Rounds are spaced while several callers share them. A client sends
  * its next batch when its last is answered, so that paces the clients' messages too.
+ *
+ * <p>A {@link Relay}'s answer stands for a majority's, and passes a round by itself.
  */
 final class Barrier {
   private static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
@@ -59,6 +63,9 @@ final class Barrier {
     /** A round has passed, or fences have arrived, or both. */
     void advanced();
 
+    /** These have just been appended to the node's copy. */
+    void fetched(List<Fence> fresh);
+
     void superseded();
 
     /** The authority has been recovered since this node last called Start. */
@@ -72,6 +79,7 @@ final class Barrier {
     int unanswered;
     boolean chosen = true;
     boolean contradicts;
+    boolean fellShort;
     long applied;
 
     /** The oldest answer that named fences which the node still lacks. */
@@ -85,6 +93,7 @@ final class Barrier {
   private final HeldLease lease;
   private final Listener listener;
   private final List<Member> members;
+  private final @Nullable RelayRoute relay;
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
   private long sent;
@@ -103,6 +112,10 @@ final class Barrier {
 
   /** The last round that went to every member. */
   private long sentToAll;
+
+  private long sentToAllAt;
+  private boolean lastWasRelayed;
+  private long roster;
 
   private int fetchingFrom = -1;
   private long fetchingRound;
@@ -123,7 +136,10 @@ final class Barrier {
     intervalNanos = interval.toNanos();
     members = Stream.generate(Member::new).limit(link.members()).toList();
     sentAt = loop.nanos();
+    sentToAllAt = sentAt;
     crowdedUntil = sentAt;
+    // A lease rests on what the authority itself remembers having answered.
+    relay = link.hasRelay() && lease.lengthMs() == 0 ? new RelayRoute(loop) : null;
   }
 
   void begin(Incarnation from) {
@@ -158,6 +174,11 @@ final class Barrier {
     return directives;
   }
 
+  /** The highest roster under which a member has called this incarnation current. */
+  long roster() {
+    return roster;
+  }
+
   /** Sends the next round as soon as the cap on their rate allows. */
   void request() {
     wanted = true;
@@ -166,7 +187,9 @@ final class Barrier {
 
   /** Replaces lost messages, and looks for fences whose notice was lost. */
   void tick() {
-    if (loop.nanos() - sentAt >= (passed < sent ? RESEND_NANOS : HEARTBEAT_NANOS)) {
+    // Directives and notices come from the authority alone, so relayed rounds are no heartbeat.
+    boolean outOfTouch = lastWasRelayed && loop.nanos() - sentToAllAt >= HEARTBEAT_NANOS;
+    if (outOfTouch || loop.nanos() - sentAt >= (passed < sent ? RESEND_NANOS : HEARTBEAT_NANOS)) {
       requestOfAll();
     }
   }
@@ -183,7 +206,7 @@ final class Barrier {
 
   /** Whether a majority's last answers fell short of the node's copy, as they may briefly. */
   boolean ahead() {
-    return majority(member -> member.answered > 0 && member.applied < fences.position());
+    return majority(member -> member.fellShort);
   }
 
   private boolean majority(Predicate<Member> test) {
@@ -195,7 +218,8 @@ final class Barrier {
     if (incarnation == null || !(wanted || mayNeedHedge)) {
       return;
     }
-    long dueAt = sentAt + (wanted ? gapNanos : HEDGE_NANOS);
+    long hedgeNanos = lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS;
+    long dueAt = sentAt + (wanted ? gapNanos : hedgeNanos);
     if (dueAt - loop.nanos() <= 0) {
       send(incarnation);
     } else if (!timerSet || dueAt - timerAt < 0) {
@@ -215,12 +239,14 @@ final class Barrier {
       crowdedUntil = loop.nanos() + CROWD_MEMORY_NANOS;
     }
     gapNanos = loop.nanos() - crowdedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
-    boolean toAll = askAll || passed < sent;
+    lastWasRelayed = wanted && !askAll && relay != null && relay.prompt();
+    boolean toAll = !lastWasRelayed && (askAll || passed < sent);
     askAll = false;
     wanted = false;
     sent++;
     sentAt = loop.nanos();
     sentToAll = toAll ? sent : sentToAll;
+    sentToAllAt = toAll ? sentAt : sentToAllAt;
     BarrierRequest.Builder draft =
         BarrierRequest.newBuilder()
             .setRound(sent)
@@ -229,6 +255,17 @@ final class Barrier {
             .setDirectivesVersion(directives.getVersion())
             .setMaxFences(FEW_FENCES);
     lease.sending(draft);
+    if (relay != null && (lastWasRelayed || relay.wantsProbe())) {
+      relay.asking(sent);
+      link.barrier(members.size(), draft.build());
+    }
+    if (!lastWasRelayed) {
+      askMembers(draft, toAll);
+    }
+    pump();
+  }
+
+  private void askMembers(BarrierRequest.Builder draft, boolean toAll) {
     BarrierRequest request = draft.build();
     int source = nextSource();
     for (int i = 0; i < members.size(); i++) {
@@ -244,7 +281,6 @@ final class Barrier {
       member.askedAt = sentAt;
       member.unanswered++;
     }
-    pump();
   }
 
   /** The member to ask for many fences now, or -1. One that does not answer loses its turn. */
@@ -280,6 +316,10 @@ final class Barrier {
     if (reply.getRound() < eraRound) {
       return;
     }
+    if (number == members.size()) {
+      receiveRelayed(requireNonNull(relay), reply);
+      return;
+    }
     if (reply.getStanding() == Standing.RECOVERED) {
       listener.recovered();
     }
@@ -292,6 +332,8 @@ final class Barrier {
     Member member = members.get(number);
     member.answered = Math.max(member.answered, reply.getRound());
     member.unanswered = 0;
+    member.fellShort = reply.getApplied() < held;
+    roster = Math.max(roster, reply.getRoster());
     member.contradicts = !absorb(reply);
     if (member.contradicts) {
       return;
@@ -307,7 +349,7 @@ final class Barrier {
       request();
     }
     long before = passed;
-    passed = clearedByMajority();
+    passed = Math.max(passed, clearedByMajority());
     if (passed > before) {
       lease.passed(passed);
       if (before < sentToAll && passed >= sentToAll) {
@@ -319,6 +361,18 @@ final class Barrier {
       requestOfAll();
     }
     if (passed > before || fences.position() > held) {
+      listener.advanced();
+    }
+  }
+
+  private void receiveRelayed(RelayRoute route, BarrierReply reply) {
+    if (reply.getRoster() > roster) {
+      // Some node has been replaced or retired, and only the authority knows whether this one has.
+      route.answered(reply.getRound());
+      requestOfAll();
+    } else if (absorb(reply)) {
+      route.answered(reply.getRound());
+      passed = Math.max(passed, reply.getRound());
       listener.advanced();
     }
   }
@@ -336,6 +390,7 @@ final class Barrier {
       return false;
     }
     fences.append(fresh);
+    listener.fetched(fresh);
     return true;
   }
 

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link AuthorityLink} over gRPC, with one connection and barrier stream for each member. */
@@ -36,12 +37,16 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private static final long CLOSE_WAIT_MS = 200;
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private final int authorityNodes;
   private final List<Member> members;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
 
   GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
+    authorityNodes = config.cluster().authority().size();
     members =
-        config.cluster().authority().stream()
+        Stream.concat(
+                config.cluster().authority().stream(),
+                Stream.ofNullable(config.relay()).map(config.cluster()::node))
             .map(
                 node ->
                     new Member(
@@ -52,7 +57,12 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public int members() {
-    return members.size();
+    return authorityNodes;
+  }
+
+  @Override
+  public boolean hasRelay() {
+    return members.size() > authorityNodes;
   }
 
   @Override

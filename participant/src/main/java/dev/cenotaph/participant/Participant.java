@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -14,8 +17,10 @@ import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +63,7 @@ public final class Participant {
   private final HeldLease lease;
   private final Contact contact;
   private final Barrier barrier;
+  private final Relay relay;
   private final DivergenceWatch divergence;
   private final FencedGate gate;
   private final SweepPass.Tools tools;
@@ -111,6 +117,7 @@ public final class Participant {
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
     barrier = new Barrier(loop, link, fences, settings.barrierInterval(), lease, wiring);
+    relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
       mirror = new Mirror(mirrored, installer, fences, lease, barrier::request);
@@ -154,6 +161,11 @@ public final class Participant {
       loop.execute(() -> audit.adopt(recorded, saved));
     }
     return saved;
+  }
+
+  /** Answers another node's barrier on the gate's loop, or never. Any thread may call. */
+  public void relay(BarrierRequest request, Consumer<BarrierReply> answer) {
+    loop.execute(() -> relay.ask(request, answer));
   }
 
   /** Says that the store has rolled forward. Until then only {@link Gate#replay} passes. */
@@ -338,6 +350,9 @@ public final class Participant {
         LOG.error("{} is {}, and refuses every request", identity.node(), now);
       }
     }
+    if (standing == Standing.CURRENT && !divergence.diverged()) {
+      relay.release();
+    }
     gate.release();
     if (mirror != null) {
       mirror.advance(condition);
@@ -377,7 +392,12 @@ public final class Participant {
   private final class Wiring implements Barrier.Listener, FencedGate.Node {
     @Override
     public int sending() {
-      return gate.roundStarting();
+      return gate.roundStarting() + relay.roundStarting();
+    }
+
+    @Override
+    public void fetched(List<Fence> fresh) {
+      requireNonNull(saga).fetched(fresh);
     }
 
     @Override

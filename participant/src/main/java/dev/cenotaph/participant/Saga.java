@@ -4,6 +4,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
@@ -40,6 +41,14 @@ final class Saga {
   /** How long positions that asked nothing of this node may wait to share a receipt. */
   private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * In a larger store they wait this long for each shard, which caps its receipts at 5 a second.
+   */
+  private static final long RIDE_ALONG_NANOS_PER_SHARD = Duration.ofMillis(200).toNanos();
+
+  /** Taking fences costs a sync of the fence log, so other shards' are left to gather. */
+  private static final long GATHER_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final class Lane {
     final Worker worker;
     boolean busy;
@@ -74,6 +83,10 @@ final class Saga {
   private Positions quarantine = Positions.NONE;
   private Positions held = Positions.NONE;
   private long savedAt;
+  private long takenAt;
+
+  /** Any later fences are other shards'. */
+  private long ownThrough;
 
   /** {@code changed} is run on the gate's loop whenever a lane falls idle. */
   Saga(
@@ -100,6 +113,8 @@ final class Saga {
     progress = own;
     taken = own.intersect(confirmed);
     quarantine = owed(record).minus(own);
+    ownThrough = fences.position();
+    takenAt = loop.nanos();
     savedAt = loop.nanos();
     if (quarantined()) {
       LOG.warn(
@@ -134,6 +149,14 @@ final class Saga {
   void redo(Positions positions) {
     held = held.minus(positions);
     taken = taken.minus(positions);
+    ownThrough = fences.position();
+  }
+
+  /** Looks at fences that have just been appended. */
+  void fetched(List<Fence> fresh) {
+    if (fresh.stream().anyMatch(fence -> identity.owns(fence.getSubject()))) {
+      ownThrough = fences.position();
+    }
   }
 
   boolean quarantined() {
@@ -157,7 +180,9 @@ final class Saga {
     if (receipts.congested() || (tools.brakes().paused() && !quarantined())) {
       return;
     }
-    if (taken.watermark() < fences.position() && exceptions.size() < MAX_EXCEPTIONS) {
+    boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
+    if (taken.watermark() < (takeAll ? fences.position() : ownThrough)
+        && exceptions.size() < MAX_EXCEPTIONS) {
       if (!newest.busy && !todo().isEmpty()) {
         take(newest, todo().highest(NEWEST_BATCH));
       }
@@ -172,9 +197,13 @@ final class Saga {
       }
       run(stubborn, due);
     }
-    if (!unsaved.isEmpty() && loop.nanos() - savedAt >= RIDE_ALONG_NANOS) {
+    if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
       save(List.of(), () -> {});
     }
+  }
+
+  private long rideAlongNanos() {
+    return Math.max(RIDE_ALONG_NANOS, identity.store().shards() * RIDE_ALONG_NANOS_PER_SHARD);
   }
 
   /** While paused, that is only what the quarantine waits for. */
@@ -197,6 +226,7 @@ final class Saga {
   private void take(Lane lane, Positions positions) {
     lane.busy = true;
     taken = taken.plus(positions);
+    takenAt = taken.watermark() < fences.position() ? takenAt : loop.nanos();
     lane.worker.call(
         () -> ownErasures(positions),
         sweeps -> {

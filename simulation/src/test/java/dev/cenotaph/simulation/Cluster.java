@@ -42,7 +42,20 @@ public final class Cluster {
     world.note("cluster: " + members + " authority nodes", specs);
     authorities = new Authorities(world, new ClusterMap("simulated", specs, List.of()), members);
     authorities.hosts().forEach(Host::start);
-    specs.forEach(spec -> add(spec).forEach(Host::start));
+    specs.forEach(this::add);
+    if (world.chance(0.5)) {
+      stores.forEach(this::drawRelay);
+    }
+    stores.forEach(Host::start);
+  }
+
+  /** Any other node will do, so relays come in chains and rings too. */
+  private void drawRelay(StoreHost node) {
+    StoreHost relay = world.pick(stores);
+    if (relay != node) {
+      world.note("cluster: node has a relay", node, relay);
+      node.setRelay(relay);
+    }
   }
 
   public Authorities authorities() {

@@ -41,6 +41,7 @@ class SimulationTest {
                 "state: node is QUARANTINED",
                 "state: node is SUPERSEDED",
                 "state: refusal spooled",
+                "state: relay answers with fences",
                 "state: replay refuses records",
                 "state: start-up floor from a majority",
                 "state: verifier finds rows",

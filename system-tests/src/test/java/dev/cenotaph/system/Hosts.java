@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -31,6 +32,8 @@ final class Hosts implements AutoCloseable {
   private final Path root;
   private final int basePort = Ports.findFree(Topology.standard());
   private final ExitGuard guard = new ExitGuard(this::killAll);
+
+  private String relay;
 
   Hosts(Path root) throws IOException {
     this.root = root;
@@ -53,19 +56,26 @@ final class Hosts implements AutoCloseable {
     return Layout.open(home(host));
   }
 
+  /** Has every host name this relay at the next {@link #init}. */
+  void relayThrough(String node) {
+    relay = node;
+  }
+
   /** Runs init for key-value stores, the first on host 0, the second on host 1, and so on. */
   void init(List<String> stores, String... options) throws IOException {
     List<Map<String, Object>> hosts = new ArrayList<>();
     for (int i = 0; i < ADDRESSES.size(); i++) {
       hosts.add(
-          Map.of(
-              "address", ADDRESSES.get(i),
-              "bind", "127.0.0." + (i + 1),
-              "base_port", basePort,
-              "dir", home(i).toString(),
-              "nodes",
-                  Stream.concat(Stream.of("authority-" + i), stores.stream().skip(i).limit(1))
-                      .toList()));
+          new HashMap<>(
+              Map.of(
+                  "address", ADDRESSES.get(i),
+                  "bind", "127.0.0." + (i + 1),
+                  "base_port", basePort,
+                  "dir", home(i).toString(),
+                  "nodes",
+                      Stream.concat(Stream.of("authority-" + i), stores.stream().skip(i).limit(1))
+                          .toList())));
+      hosts.get(i).put("relay", relay);
     }
     List<?> kinds = stores.stream().map(name -> Map.of("name", name, "kind", "key-value")).toList();
     Path topology = root.resolve("topology.json");

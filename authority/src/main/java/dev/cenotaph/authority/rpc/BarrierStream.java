@@ -30,7 +30,7 @@ final class BarrierStream implements StreamObserver<BarrierRequest> {
     replies.disableAutoRequest();
     replies.setOnReadyHandler(this::resume);
     replies.setOnCancelHandler(this::end);
-    stopListening = barriers.listen(this::offer);
+    stopListening = barriers.listen(caller.name(), this::offer);
   }
 
   @Override

@@ -10,21 +10,28 @@ import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Answers barriers on the caller's thread, from applied state alone, and tells store nodes when the
- * fence log grows. Any thread may call.
+ * fence log gains an entry for them. Any thread may call.
  */
 public final class Barriers {
   /** About a megabyte at most, and short enough to build on a network thread. */
   private static final long MAX_FENCES = 8192;
 
+  /** Among more fences than this, nearly every node has one. */
+  private static final long MOST_FENCES_SORTED = 256;
+
+  private record Listener(String node, Consumer<BarrierReply> notices) {}
+
   private final Replica replica;
   private final Leases leases;
   private final Runnable reported;
-  private final List<Consumer<BarrierReply>> listeners = new CopyOnWriteArrayList<>();
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private long announced;
 
   /** {@code reported} is run on the loop when a report may free an acknowledgement. */
@@ -51,8 +58,9 @@ public final class Barriers {
     return replica.read(view -> reply(view, request));
   }
 
-  /** Sends notices to a listener, which must not block, until the returned task is run. */
-  public Runnable listen(Consumer<BarrierReply> listener) {
+  /** Sends a node's notices to a consumer, which must not block, until the result is run. */
+  public Runnable listen(String node, Consumer<BarrierReply> notices) {
+    Listener listener = new Listener(node, notices);
     listeners.add(listener);
     return () -> listeners.remove(listener);
   }
@@ -61,10 +69,27 @@ public final class Barriers {
   void announce() {
     long position = replica.read(View::position).orElse(0L);
     if (position > announced) {
+      Predicate<String> concerned = replica.read(this::concerned).orElse(node -> true);
       announced = position;
       BarrierReply notice = BarrierReply.newBuilder().setApplied(position).build();
-      listeners.forEach(listener -> listener.accept(notice));
+      for (Listener listener : listeners) {
+        if (concerned.test(listener.node)) {
+          listener.notices.accept(notice);
+        }
+      }
     }
+  }
+
+  /**
+   * The nodes that new fences wait for: the subjects' owners, to sweep, and lease holders, to
+   * report them. Others fetch them with their next barrier.
+   */
+  private Predicate<String> concerned(View view) {
+    if (view.position() - announced > MOST_FENCES_SORTED) {
+      return node -> true;
+    }
+    Set<String> owners = view.owners(view.fences(announced, MOST_FENCES_SORTED));
+    return node -> owners.contains(node) || view.longestLeasesMs().containsKey(node);
   }
 
   private static BarrierReply reply(View view, BarrierRequest request) {
@@ -79,6 +104,7 @@ public final class Barriers {
     return reply
         .setRound(request.getRound())
         .setStanding(view.standing(request.getFrom()))
+        .setRoster(view.roster())
         .setApplied(view.position())
         .addAllFences(fences)
         .setThrough(fences.isEmpty() ? view.head() : view.headAt(after + fences.size()))

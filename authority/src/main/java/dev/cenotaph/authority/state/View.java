@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -21,9 +22,12 @@ import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SubjectState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -41,6 +45,7 @@ public final class View {
   private final long lapses;
   private final Era era;
   private final ControlView controls;
+  private final Supplier<Long> roster = Suppliers.memoize(this::countRoster);
 
   View(
       long revision,
@@ -149,6 +154,27 @@ public final class View {
     return from.getNumber() < completion.nodes().get(member.number()).incarnation()
         ? Standing.SUPERSEDED
         : Standing.CURRENT;
+  }
+
+  /** Rises whenever any node's {@link #standing} may change. */
+  public long roster() {
+    return roster.get();
+  }
+
+  /** Each era begins far above any count that the one before could reach. */
+  private long countRoster() {
+    return era.number()
+        + completion.nodes().stream().mapToLong(NodeState::incarnation).sum()
+        + completion.registry().stores().stream().filter(Registration::hasRetired).count();
+  }
+
+  /** The names of the nodes, in every store, that own any of these fences' subjects. */
+  public Set<String> owners(List<Fence> fences) {
+    Set<String> owners = new HashSet<>();
+    for (Registration store : completion.registry().stores()) {
+      fences.forEach(fence -> owners.add(Registry.owner(store, fence.getSubject()).name()));
+    }
+    return owners;
   }
 
   /** The longest lease that each store node has ever claimed, for those that have. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls null only on loopback
  * @param folders null on an authority node, which keeps everything in its data folder
  * @param webhooks the only addresses outside the cluster that an authority node calls
+ * @param relay the store node through which this one sends its barriers, if any
  */
 public record NodeConfig(
     int format,
@@ -28,7 +29,8 @@ public record NodeConfig(
     List<Grant> grants,
     @Nullable Tls tls,
     @Nullable Folders folders,
-    List<Webhook> webhooks) {
+    List<Webhook> webhooks,
+    @Nullable String relay) {
   public static final int FORMAT = 1;
 
   /** What a store node keeps apart from its data folder, so that a restore leaves it alone. */
@@ -44,6 +46,9 @@ public record NodeConfig(
     checkArgument(
         webhooks.stream().map(Webhook::name).distinct().count() == webhooks.size(),
         "two webhooks have one name");
+    checkArgument(
+        relay == null || (!relay.equals(name) && cluster.node(relay).store() != null),
+        "a relay must be another node, of a store");
   }
 
   public NodeConfig(
@@ -55,11 +60,11 @@ public record NodeConfig(
       List<Grant> grants,
       @Nullable Tls tls,
       @Nullable Folders folders) {
-    this(format, name, cluster, bind, token, grants, tls, folders, List.of());
+    this(format, name, cluster, bind, token, grants, tls, folders, List.of(), null);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {
-    return new NodeConfig(format, name, cluster, bind, token, grants, tls, folders, others);
+    return new NodeConfig(format, name, cluster, bind, token, grants, tls, folders, others, relay);
   }
 
   /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */

@@ -111,7 +111,7 @@ public final class AuthorityProcess implements Endpoint {
   void barrier(BarrierRequest request, SimLoop caller, Consumer<BarrierReply> stream) {
     Consumer<BarrierReply> send = reply -> network.reply(inbox, caller, () -> stream.accept(reply));
     if (streams.add(stream)) {
-      caller.process().onDeath(node.barriers().listen(send));
+      caller.process().onDeath(node.barriers().listen(request.getFrom().getNode(), send));
     }
     node.barriers().answer(request).ifPresent(send);
   }

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.simulation.store.StoreProcess;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimLoop;
@@ -28,10 +29,14 @@ public final class SimLink implements AuthorityLink {
 
   private final Network network;
   private final SimLoop inbox;
+  private final Address<StoreProcess> relay;
   private final List<Address<AuthorityProcess>> members;
   private final List<Consumer<BarrierReply>> streams = new ArrayList<>();
 
-  public SimLink(Network network, SimLoop inbox, Authorities authorities) {
+  /** {@code relay} is null for a node that has none. */
+  public SimLink(
+      Network network, SimLoop inbox, Authorities authorities, Address<StoreProcess> relay) {
+    this.relay = relay;
     this.network = network;
     this.inbox = inbox;
     members = authorities.hosts().stream().map(AuthorityHost::address).toList();
@@ -43,13 +48,24 @@ public final class SimLink implements AuthorityLink {
   }
 
   @Override
+  public boolean hasRelay() {
+    return relay != null;
+  }
+
+  @Override
   public void listen(ObjIntConsumer<BarrierReply> listener) {
-    IntStream.range(0, members()).forEach(i -> streams.add(reply -> listener.accept(reply, i)));
+    IntStream.rangeClosed(0, members())
+        .forEach(i -> streams.add(reply -> listener.accept(reply, i)));
   }
 
   @Override
   public void barrier(int member, BarrierRequest request) {
-    network.send(inbox, members.get(member), to -> to.barrier(request, inbox, streams.get(member)));
+    Consumer<BarrierReply> stream = streams.get(member);
+    if (member == members()) {
+      network.send(inbox, relay, to -> to.relay(request, inbox, stream));
+    } else {
+      network.send(inbox, members.get(member), to -> to.barrier(request, inbox, stream));
+    }
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class StoreHost extends Host {
   private Identity identity;
   private Duration longestLease = Duration.ZERO;
   private StoreProcess program;
+  private Address<StoreProcess> relay;
   private long rewoundAt = -1;
 
   /** {@code primary} is null unless this is a replica. */
@@ -146,6 +147,15 @@ public final class StoreHost extends Host {
       losePower();
       replaceProcess();
     }
+  }
+
+  /** Takes effect at the next start. */
+  public void setRelay(StoreHost other) {
+    relay = other.address();
+  }
+
+  Address<StoreProcess> relay() {
+    return relay;
   }
 
   /** Takes effect at the next start. */

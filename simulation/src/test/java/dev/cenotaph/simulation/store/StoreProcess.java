@@ -7,6 +7,8 @@ import dev.cenotaph.participant.Environment;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.simulation.authority.SimLink;
 import dev.cenotaph.simulation.store.StoreDisks.Logged;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 
 /**
  * The production {@link Participant} in a stand-in store. A write is answered once its log record
@@ -112,6 +115,16 @@ public final class StoreProcess implements Endpoint {
             });
   }
 
+  /** Answers another node's barrier. */
+  public void relay(BarrierRequest request, SimLoop caller, Consumer<BarrierReply> stream) {
+    participant.relay(
+        request,
+        reply -> {
+          world.count("state: relay answers" + (reply.getFencesCount() > 0 ? " with fences" : ""));
+          world.network().reply(inbox, caller, () -> stream.accept(reply));
+        });
+  }
+
   private void start() {
     Environment env =
         new Environment(
@@ -119,7 +132,7 @@ public final class StoreProcess implements Endpoint {
             engineLoop,
             disks.fences,
             disks.spool,
-            new SimLink(world.network(), inbox, host.authorities()),
+            new SimLink(world.network(), inbox, host.authorities(), host.relay()),
             world.random(),
             new CompositeMeterRegistry());
     Custody custody = new SimCustody(world, engine, host).custody();

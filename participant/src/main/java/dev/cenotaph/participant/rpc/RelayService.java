@@ -1,0 +1,73 @@
+package dev.cenotaph.participant.rpc;
+
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.ParticipationGrpc;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Lets other store nodes use this one as their relay. It offers the barrier, and no other call. */
+public final class RelayService extends ParticipationGrpc.ParticipationImplBase {
+  private final Supplier<@Nullable Participant> current;
+
+  /** {@code current} gives the node's newest participant, or null before the first. */
+  public RelayService(Supplier<@Nullable Participant> current) {
+    this.current = current;
+  }
+
+  @Override
+  public StreamObserver<BarrierRequest> barrier(StreamObserver<BarrierReply> replies) {
+    Callers.require(Role.NODE);
+    return new Stream((ServerCallStreamObserver<BarrierReply>) replies);
+  }
+
+  private final class Stream implements StreamObserver<BarrierRequest> {
+    private final ServerCallStreamObserver<BarrierReply> replies;
+    private boolean ended;
+
+    Stream(ServerCallStreamObserver<BarrierReply> replies) {
+      this.replies = replies;
+      replies.setOnCancelHandler(this::end);
+    }
+
+    @Override
+    public void onNext(BarrierRequest request) {
+      if (request.getRound() == 0 || request.getPosition() < 0) {
+        // The server closes the call, and no answer may follow that.
+        end();
+        throw new IllegalArgumentException("A barrier's round or position is out of range");
+      }
+      Participant participant = current.get();
+      if (participant != null) {
+        participant.relay(request, this::send);
+      }
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+      end();
+    }
+
+    @Override
+    public void onCompleted() {
+      end();
+      replies.onCompleted();
+    }
+
+    /** An answer that would only queue is dropped. */
+    private synchronized void send(BarrierReply reply) {
+      if (!ended && replies.isReady()) {
+        replies.onNext(reply);
+      }
+    }
+
+    private synchronized void end() {
+      ended = true;
+    }
+  }
+}
