@@ -6,60 +6,54 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
- * A fence on disk, and the hash chain.
- *
- * <p>A record is the id's length in one byte, the id, the generation as a varint, and the first
+ * A fence on disk: the id's length in one byte, the id, the generation as a varint, and the first
  * four bytes of the chain's hash as a check. Length 0 marks a lower-case UUID packed in 16 bytes.
  */
 final class FenceCodec {
+  /** What a length byte can say, so that a torn record is read and then fails its check. */
+  static final int MAX_ID_BYTES = 255;
+
   static final int MAX_RECORD_BYTES = 1 + 128 + 10 + 4;
 
   private static final int UUID_LENGTH = 36;
-  private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(FenceCodec::sha256);
+  private static final int HALF_UUID_LENGTH = 18;
+
+  /** Each byte's value as a lower-case hex digit, or -1. Comparisons would be mispredicted. */
+  private static final int[] DIGITS =
+      IntStream.range(0, 256).map("0123456789abcdef"::indexOf).toArray();
 
   private FenceCodec() {}
 
-  /** SHA-256 of the previous hash, the generation in eight big-endian bytes, and the id. */
-  static byte[] chain(byte[] previous, Fence fence) {
-    byte[] id = fence.getSubject().getBytes(ISO_8859_1);
-    ByteBuffer input = ByteBuffer.allocate(previous.length + Long.BYTES + id.length);
-    return SHA_256.get().digest(input.put(previous).putLong(fence.getGeneration()).put(id).array());
-  }
-
-  static int check(byte[] hash) {
-    return ByteBuffer.wrap(hash).getInt();
-  }
-
-  static void write(Fence fence, byte[] hash, CodedOutputStream out) throws IOException {
-    String id = fence.getSubject();
+  static void write(byte[] id, long generation, int check, CodedOutputStream out)
+      throws IOException {
     if (isUuid(id)) {
-      UUID uuid = UUID.fromString(id);
       out.writeRawByte((byte) 0);
-      out.writeFixed64NoTag(uuid.getMostSignificantBits());
-      out.writeFixed64NoTag(uuid.getLeastSignificantBits());
+      out.writeFixed64NoTag(halfOfUuid(id, 0));
+      out.writeFixed64NoTag(halfOfUuid(id, HALF_UUID_LENGTH));
     } else {
-      out.writeRawByte((byte) id.length());
-      out.writeRawBytes(id.getBytes(ISO_8859_1));
+      out.writeRawByte((byte) id.length);
+      out.writeRawBytes(id);
     }
-    out.writeUInt64NoTag(fence.getGeneration());
-    out.writeFixed32NoTag(check(hash));
+    out.writeUInt64NoTag(generation);
+    out.writeFixed32NoTag(check);
   }
 
-  /** Reads a record up to its check. */
-  static Fence read(CodedInputStream in) throws IOException {
+  /** Reads a record up to its generation. */
+  static String readId(CodedInputStream in) throws IOException {
     int length = in.readRawByte() & 0xff;
-    String id =
-        length == 0
-            ? new UUID(in.readFixed64(), in.readFixed64()).toString()
-            : new String(in.readRawBytes(length), ISO_8859_1);
-    return Fence.newBuilder().setSubject(id).setGeneration(in.readUInt64()).build();
+    return length == 0
+        ? new UUID(in.readFixed64(), in.readFixed64()).toString()
+        : new String(in.readRawBytes(length), ISO_8859_1);
+  }
+
+  static Fence read(CodedInputStream in) throws IOException {
+    Fence fence = Fence.newBuilder().setSubject(readId(in)).setGeneration(in.readUInt64()).build();
+    in.readFixed32();
+    return fence;
   }
 
   static void skip(CodedInputStream in) throws IOException {
@@ -69,25 +63,22 @@ final class FenceCodec {
     in.readFixed32();
   }
 
-  private static boolean isUuid(String id) {
-    if (id.length() != UUID_LENGTH) {
+  private static boolean isUuid(byte[] id) {
+    if (id.length != UUID_LENGTH) {
       return false;
     }
-    for (int i = 0; i < UUID_LENGTH; i++) {
-      char c = id.charAt(i);
-      boolean hyphen = i == 8 || i == 13 || i == 18 || i == 23;
-      if (hyphen ? c != '-' : !((c >= '0' && c <= '9') || (c >= 'a' && c <= 'f'))) {
-        return false;
-      }
+    int others = 0;
+    for (byte character : id) {
+      others += DIGITS[character & 0xff] >>> 31;
     }
-    return true;
+    return others == 4 && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-';
   }
 
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
+  private static long halfOfUuid(byte[] id, int from) {
+    long bits = 0;
+    for (int i = from; i < from + HALF_UUID_LENGTH; i++) {
+      bits = id[i] == '-' ? bits : (bits << 4) | DIGITS[id[i]];
     }
+    return bits;
   }
 }

@@ -26,7 +26,7 @@ final class FenceIndex {
   private final int[] sizes = new int[TABLES];
 
   FenceIndex() {
-    AtomicLongArray empty = new AtomicLongArray(1);
+    AtomicLongArray empty = new AtomicLongArray(2);
     for (int i = 0; i < TABLES; i++) {
       tables.set(i, empty);
     }
@@ -47,11 +47,15 @@ final class FenceIndex {
             });
   }
 
+  /**
+   * Each table is two entries short of a power of two, so that its header wastes no region of the
+   * heap.
+   */
   void add(long hash, long position) {
     int which = (int) hash & (TABLES - 1);
     AtomicLongArray table = tables.get(which);
-    if (++sizes[which] * 4L > table.length() * 3L) {
-      AtomicLongArray larger = new AtomicLongArray(table.length() * 2);
+    if (++sizes[which] == 1 || sizes[which] * 4L > table.length() * 3L) {
+      AtomicLongArray larger = new AtomicLongArray(table.length() * 2 + 2);
       for (int i = 0; i < table.length(); i++) {
         if (table.getPlain(i) != 0) {
           insert(larger, table.getPlain(i));
@@ -64,13 +68,11 @@ final class FenceIndex {
   }
 
   /** The candidate positions, ascending. */
-  long[] candidates(String subject) {
-    long hash = hash(subject);
+  long[] candidates(long hash) {
     AtomicLongArray table = tables.get((int) hash & (TABLES - 1));
-    int mask = table.length() - 1;
     long[] found = NO_POSITIONS;
     long entry;
-    for (int i = (int) (hash >>> 32) & mask; (entry = table.get(i)) != 0; i = (i + 1) & mask) {
+    for (int i = home(table, hash); (entry = table.get(i)) != 0; i = next(table, i)) {
       if ((entry ^ hash) >>> 32 == 0) {
         found = Arrays.copyOf(found, found.length + 1);
         found[found.length - 1] = entry & MAX_POSITION;
@@ -81,15 +83,26 @@ final class FenceIndex {
   }
 
   private static void insert(AtomicLongArray table, long entry) {
-    int mask = table.length() - 1;
-    int i = (int) (entry >>> 32) & mask;
+    int i = home(table, entry);
     while (table.getPlain(i) != 0) {
-      i = (i + 1) & mask;
+      i = next(table, i);
     }
     table.setRelease(i, entry);
   }
 
+  private static int home(AtomicLongArray table, long hash) {
+    return (int) (((hash >>> 32) * table.length()) >>> 32);
+  }
+
+  private static int next(AtomicLongArray table, int slot) {
+    return slot + 1 == table.length() ? 0 : slot + 1;
+  }
+
   static long hash(String subject) {
-    return Hashing.farmHashFingerprint64().hashBytes(subject.getBytes(ISO_8859_1)).asLong();
+    return hash(subject.getBytes(ISO_8859_1));
+  }
+
+  static long hash(byte[] id) {
+    return Hashing.farmHashFingerprint64().hashBytes(id).asLong();
   }
 }

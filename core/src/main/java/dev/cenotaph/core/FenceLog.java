@@ -71,16 +71,16 @@ public final class FenceLog implements AutoCloseable {
 
   /** The head that appending these fences would give. Only for the appending thread. */
   public LogHead headAfter(List<Fence> fences) {
-    byte[] hash = last().hash();
-    for (Fence fence : fences) {
-      hash = FenceCodec.chain(hash, fence);
-    }
-    return head(position() + fences.size(), hash);
+    return head(position() + fences.size(), FenceChain.after(last().hash(), fences));
   }
 
   /** The subject's current generation. */
   public long generation(String subject) {
-    long[] candidates = index.candidates(subject);
+    return generation(subject, FenceIndex.hash(subject));
+  }
+
+  private long generation(String subject, long hash) {
+    long[] candidates = index.candidates(hash);
     for (int i = candidates.length - 1; i >= 0; i--) {
       Fence fence = get(candidates[i]);
       if (fence.getSubject().equals(subject)) {
@@ -90,9 +90,18 @@ public final class FenceLog implements AutoCloseable {
     return Generations.FIRST;
   }
 
+  /**
+   * Whether the fence at a position, which must be this subject's, is surely its newest. It touches
+   * no file, and so is false for the few whose hash a later id shares.
+   */
+  public boolean isSurelyNewest(String subject, long position) {
+    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    return candidates[candidates.length - 1] == position;
+  }
+
   /** The positions of the subject's fences, oldest first. The one at index i has generation i+2. */
   public long[] history(String subject) {
-    return Arrays.stream(index.candidates(subject))
+    return Arrays.stream(index.candidates(FenceIndex.hash(subject)))
         .filter(position -> get(position).getSubject().equals(subject))
         .toArray();
   }
@@ -119,11 +128,12 @@ public final class FenceLog implements AutoCloseable {
       List<Fence> part = fences.subList(done, done + count);
       last().append(part);
       for (Fence fence : part) {
+        long hash = FenceIndex.hash(fence.getSubject());
         checkState(
-            fence.getGeneration() == generation(fence.getSubject()) + 1,
+            fence.getGeneration() == generation(fence.getSubject(), hash) + 1,
             "The fence at %s does not follow its subject's last",
             indexed + 1);
-        index.add(FenceIndex.hash(fence.getSubject()), ++indexed);
+        index.add(hash, ++indexed);
       }
       if (last().count() == FenceSegment.CAPACITY) {
         segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
@@ -187,9 +197,7 @@ public final class FenceLog implements AutoCloseable {
 
   private static Loaded load(Disk.File file, long limit) {
     LongStream.Builder hashes = LongStream.builder();
-    return new Loaded(
-        new FenceSegment(file, limit, fence -> hashes.add(FenceIndex.hash(fence.getSubject()))),
-        hashes);
+    return new Loaded(new FenceSegment(file, limit, id -> hashes.add(FenceIndex.hash(id))), hashes);
   }
 
   private FenceSegment last() {

@@ -1,5 +1,6 @@
 package dev.cenotaph.core;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
@@ -27,7 +28,7 @@ final class FenceSegment {
   private static final byte[] FORMAT = "cenotaph fences 1\n".getBytes(US_ASCII);
 
   /** The format line, then the chain's hash before the first entry. */
-  private static final int HEADER_BYTES = FORMAT.length + 32;
+  private static final int HEADER_BYTES = FORMAT.length + FenceChain.HASH_BYTES;
 
   private final Disk.File file;
   private final byte[] hashBefore;
@@ -56,7 +57,7 @@ final class FenceSegment {
    * Loads up to {@code limit} entries that continue the chain from the hash in the file's header.
    * It changes nothing, so segments can be loaded side by side and their links checked afterwards.
    */
-  FenceSegment(Disk.File file, long limit, Consumer<Fence> loaded) {
+  FenceSegment(Disk.File file, long limit, Consumer<byte[]> loadedIds) {
     this.file = file;
     byte[] bytes = file.read(0, (int) file.size());
     boolean whole = bytes.length >= HEADER_BYTES;
@@ -70,7 +71,7 @@ final class FenceSegment {
     hashBefore = whole ? Arrays.copyOfRange(bytes, FORMAT.length, HEADER_BYTES) : new byte[0];
     tail = new Tail(0, HEADER_BYTES, hashBefore);
     if (whole) {
-      Io.run(() -> load(bytes, Math.min(limit, CAPACITY), loaded));
+      Io.run(() -> load(bytes, Math.min(limit, CAPACITY), loadedIds));
     }
   }
 
@@ -98,15 +99,17 @@ final class FenceSegment {
   void append(List<Fence> fences) {
     byte[] buffer = new byte[fences.size() * FenceCodec.MAX_RECORD_BYTES];
     CodedOutputStream out = CodedOutputStream.newInstance(buffer);
-    Tail end = tail;
-    int start = end.bytes;
+    Tail start = tail;
+    FenceChain chain = new FenceChain(start.hash);
+    int count = start.count;
     for (Fence fence : fences) {
-      byte[] hash = FenceCodec.chain(end.hash, fence);
-      Io.run(() -> FenceCodec.write(fence, hash, out));
-      end = advance(end, start + out.getTotalBytesWritten(), hash);
+      beginRecord(count++, start.bytes + out.getTotalBytesWritten(), chain);
+      byte[] id = fence.getSubject().getBytes(ISO_8859_1);
+      int check = chain.add(id, fence.getGeneration());
+      Io.run(() -> FenceCodec.write(id, fence.getGeneration(), check, out));
     }
     file.append(Arrays.copyOf(buffer, out.getTotalBytesWritten()));
-    tail = end;
+    tail = new Tail(count, start.bytes + out.getTotalBytesWritten(), chain.hash());
   }
 
   /** Reads {@code count} entries, at least one, from the index {@code first}, counted from 0. */
@@ -124,7 +127,6 @@ final class FenceSegment {
           }
           while (fences.size() < count) {
             fences.add(FenceCodec.read(in));
-            in.readFixed32();
           }
         });
     return fences;
@@ -132,41 +134,42 @@ final class FenceSegment {
 
   /** The chain's hash through the entry at {@code index}. */
   byte[] hashThrough(int index) {
-    byte[] hash = blocks[index / BLOCK].hashBefore;
-    for (Fence fence : read(index - index % BLOCK, index % BLOCK + 1)) {
-      hash = FenceCodec.chain(hash, fence);
-    }
-    return hash;
+    return FenceChain.after(
+        blocks[index / BLOCK].hashBefore, read(index - index % BLOCK, index % BLOCK + 1));
   }
 
-  private void load(byte[] bytes, long limit, Consumer<Fence> loaded) throws IOException {
+  private void load(byte[] bytes, long limit, Consumer<byte[]> loadedIds) throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     in.skipRawBytes(HEADER_BYTES);
-    Tail end = tail;
+    FenceChain chain = new FenceChain(hashBefore);
+    int count = 0;
+    int end = HEADER_BYTES;
     try {
-      while (end.count < limit && !in.isAtEnd()) {
-        Fence fence = FenceCodec.read(in);
-        byte[] hash = FenceCodec.chain(end.hash, fence);
-        if (in.readFixed32() != FenceCodec.check(hash)) {
+      while (count < limit && !in.isAtEnd()) {
+        beginRecord(count, end, chain);
+        byte[] id = FenceCodec.readId(in).getBytes(ISO_8859_1);
+        if (chain.add(id, in.readUInt64()) != in.readFixed32()) {
           break;
         }
-        end = advance(end, in.getTotalBytesRead(), hash);
-        loaded.accept(fence);
+        count++;
+        end = in.getTotalBytesRead();
+        loadedIds.accept(id);
       }
     } catch (InvalidProtocolBufferException torn) {
       // A crash cut the last record short.
     }
-    tail = end;
+    // The chain may have taken in a torn record, so its hash is worked out again from the file.
+    tail = new Tail(count, end, hashBefore);
+    tail = count == 0 ? tail : new Tail(count, end, hashThrough(count - 1));
   }
 
-  private Tail advance(Tail end, int bytes, byte[] hash) {
-    if (end.count % BLOCK == 0) {
-      int block = end.count / BLOCK;
+  private void beginRecord(int index, int offset, FenceChain chain) {
+    if (index % BLOCK == 0) {
+      int block = index / BLOCK;
       Block[] grown = block < blocks.length ? blocks : Arrays.copyOf(blocks, 2 * block);
-      grown[block] = new Block(end.bytes, end.hash);
+      grown[block] = new Block(offset, chain.hash());
       blocks = grown;
     }
-    return new Tail(end.count + 1, bytes, hash);
   }
 
   private static boolean startsWith(byte[] bytes, byte[] prefix) {

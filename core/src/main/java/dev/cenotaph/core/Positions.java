@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.v1.PositionSet;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -91,15 +90,15 @@ public final class Positions {
   }
 
   public Positions plus(Positions other) {
-    return combine(other, position -> contains(position) || other.contains(position));
+    return combine(other, (here, there) -> here || there);
   }
 
   public Positions minus(Positions other) {
-    return combine(other, position -> contains(position) && !other.contains(position));
+    return combine(other, (here, there) -> here && !there);
   }
 
   public Positions intersect(Positions other) {
-    return combine(other, position -> contains(position) && other.contains(position));
+    return combine(other, (here, there) -> here && there);
   }
 
   /** The lowest {@code count} positions, or all if there are fewer. */
@@ -137,13 +136,19 @@ public final class Positions {
         .flatMapToLong(range -> range);
   }
 
-  private Positions combine(Positions other, LongPredicate member) {
-    long[] all = Arrays.copyOf(edges, edges.length + other.edges.length);
-    System.arraycopy(other.edges, 0, all, edges.length, other.edges.length);
-    Arrays.sort(all);
+  private interface Membership {
+    boolean of(boolean here, boolean there);
+  }
+
+  private Positions combine(Positions other, Membership member) {
+    long[] theirs = other.edges;
+    long[] all = new long[edges.length + theirs.length];
     int n = 0;
-    for (long edge : all) {
-      if (member.test(edge) != (n % 2 == 1)) {
+    for (int i = 0, j = 0; i < edges.length || j < theirs.length; ) {
+      boolean mineFirst = j == theirs.length || (i < edges.length && edges[i] <= theirs[j]);
+      long edge = mineFirst ? edges[i++] : theirs[j];
+      j += j < theirs.length && theirs[j] == edge ? 1 : 0;
+      if (member.of(i % 2 == 1, j % 2 == 1) != (n % 2 == 1)) {
         all[n++] = edge;
       }
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Sweep {
   final long position;
   final String subject;
+  private final FenceLog fences;
 
   /** In the present pass: the rows removed, whether the sweeper claims the last, and any error. */
   long rowsRemoved;
@@ -24,7 +25,8 @@ final class Sweep {
 
   long dueAt;
 
-  Sweep(long position, String subject) {
+  private Sweep(FenceLog fences, long position, String subject) {
+    this.fences = fences;
     this.position = position;
     this.subject = subject;
   }
@@ -38,7 +40,7 @@ final class Sweep {
           for (Fence fence : fences.read(first, last)) {
             if (Generations.isTombstone(fence.getGeneration())
                 && identity.owns(fence.getSubject())) {
-              sweeps.add(new Sweep(position, fence.getSubject()));
+              sweeps.add(new Sweep(fences, position, fence.getSubject()));
             }
             position++;
           }
@@ -48,6 +50,13 @@ final class Sweep {
 
   static Positions positionsOf(List<Sweep> sweeps) {
     return Positions.of(sweeps.stream().mapToLong(sweep -> sweep.position).toArray());
+  }
+
+  /** By the fences held at this moment, on any thread. It seldom needs to read the disk. */
+  long deadThrough() {
+    return fences.isSurelyNewest(subject, position)
+        ? Long.MAX_VALUE
+        : Generations.deadThrough(fences.generation(subject));
   }
 
   boolean verifiable() {

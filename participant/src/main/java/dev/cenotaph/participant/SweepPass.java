@@ -150,10 +150,8 @@ final class SweepPass {
   }
 
   /** Reads the fences now, on the thread that is about to act on them. */
-  private List<Target> targets(List<Sweep> part) {
-    return part.stream()
-        .map(sweep -> new Target(sweep.subject, tools.fences.deadThrough(sweep.subject)))
-        .toList();
+  private static List<Target> targets(List<Sweep> part) {
+    return part.stream().map(sweep -> new Target(sweep.subject, sweep.deadThrough())).toList();
   }
 
   private void halve(List<Sweep> part, String error) {
