@@ -47,6 +47,34 @@ their incarnation numbers may be ones that the old state never issued.
 | Leap the incarnation numbers too | A primary compares its number with its log's count of starts, and would declare its log lost. |
 | An era beside the number | Chosen. A message of an earlier era sends the node back to `Start`, which only the surveyed process passes. |
 
+## What else an old state forgets
+
+At first a recovery brought back tombstones and warned about the rest. That left two wrong answers: an erasure that had lapsed
+since the backup showed `complete` until its store spoke, and a subject whose hold was lost could be erased. We then went
+through the whole state, and asked of each part whether its old value can say more than is true.
+
+| Part | Wrong answer | Now |
+|---|---|---|
+| Confirmations | `complete`, and a certificate, after a lapse or a restore | Withdrawn until each node has made a clean patrol |
+| Purges | `purged` although rows came back | Withdrawn |
+| Holds, cancellations | A held subject is erased | No erasure until an operator confirms |
+| Revocations | A revoked token worked until some store reconnected, and for good if it was the old state's last operator | Read from the stores before the commit |
+| Signing key | A key rotated away after a theft signs again | Always replaced |
+| A store that joined later, if this host's bundle is old too | Erasures complete without it | Its nodes' tokens, in the other stores' rolls, give it away |
+| Retirements, pauses, deliveries | None: more waiting, sweeping or repeats | As before |
+
+| Option for confirmations | Verdict |
+|---|---|
+| Withhold them until the node has rejoined | A node that restarted has forgotten the lapse too, and vouches for the rows. |
+| Have each node verify again | The verifier uses an index, and the patrol's finds are often rows outside it. |
+| Treat every position as lapsed, without a record or an alarm | Chosen. The rule exists and is simulated: a clean pass, then sweep and verify. It costs a scan and a purge of every store. |
+
+| Option for holds | Verdict |
+|---|---|
+| Copy holds to the stores | A hold would be safe only once a store had it, and every store team would learn who is under investigation. |
+| Save new erasures as held requests | The confirmation would start any number of erasures in one command, unseen by the operator who confirms. |
+| Refuse erasures until `hold confirm` | Chosen. It applies to every recovery, since no disk can show that it is the newest. |
+
 ## Forks
 
 Refusing is not enough: an authority on old disks goes on acknowledging erasures, and the operator would have no way

@@ -52,5 +52,5 @@ Batches of 10,000 with a ticket, sent one after another over HTTP, took 2.3 s fo
 
 ## Not solved
 
-Stores do not hold the holds, so a recovery from an old backup loses the newer ones. It says so, and stops waiting requests from
-starting by expiry. The seeded simulation does not place holds.
+Stores do not hold the holds, so a recovery from an old backup loses the newer ones. It then erases nobody until an operator
+confirms the holds (`authority-recovery.md`). The seeded simulation does not place holds.

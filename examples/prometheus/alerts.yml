@@ -50,6 +50,10 @@ groups:
         expr: min(delta(cenotaph_lapses_recorded[1h])) > 0
         labels: {severity: page}
         annotations: {summary: Rows of an erased subject were found; search the audit trail for type lapse}
+      - alert: CenotaphHoldsUnconfirmed
+        expr: max(cenotaph_holds_unconfirmed) == 1
+        labels: {severity: page}
+        annotations: {summary: Erasures are refused since a recovery; check the holds and run cenotaph hold confirm}
       - alert: CenotaphPurgeOverdue
         expr: cenotaph_purge_overdue == 1
         for: 5m

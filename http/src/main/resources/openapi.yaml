@@ -432,6 +432,25 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/holds/confirm:
+    post:
+      operationId: confirmHolds
+      tags: [authority]
+      summary: "After a recovery, say that the holds are right, so that erasures can go on"
+      security: [{token: [operator]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [holds, held_requests]
+                additionalProperties: false
+                properties:
+                  holds: {type: integer}
+                  held_requests: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/holds/{id}/lift:
     post:
       operationId: liftHold

@@ -85,7 +85,7 @@ public final class Agent {
               node.grants(),
               List.of(
                   new AgentService(reads),
-                  new FenceCopyService(config.cluster(), agent.newest::get)));
+                  new FenceCopyService(config.cluster(), node.grants(), agent.newest::get)));
       closer.register(rpc::shutdownNow);
       HttpServer http =
           HttpServer.start(

@@ -27,6 +27,10 @@ final class ControlMeters {
         "Legal holds in force",
         view -> view.controls().holds().numbers().active().size());
     all.gauge(
+        "cenotaph.holds.unconfirmed",
+        "1 from a recovery until an operator confirms the holds; nobody is erased meanwhile",
+        view -> view.controls().holds().unconfirmed() ? 1 : 0);
+    all.gauge(
         "cenotaph.requests.held",
         "Requests that wait for a hold to end",
         view -> view.controls().holds().numbers().waiting().size());

@@ -50,6 +50,9 @@ final class Lapses {
   private Positions committed = Positions.NONE;
   private Positions ever = Positions.NONE;
 
+  /** Withdrawn by a recovery of the authority alone, with no find that is still open. */
+  private Positions doubted = Positions.NONE;
+
   Lapses(Receipts receipts, Saga saga, MeterRegistry metrics) {
     this.receipts = receipts;
     this.saga = saga;
@@ -59,20 +62,24 @@ final class Lapses {
   /** Takes in the authority's record, at a start or after the authority's recovery. */
   void adopt(NodeCustody record) {
     Positions lapsed = Positions.from(record.getLapsed());
-    held = held.plus(lapsed);
-    committed = committed.plus(lapsed);
+    Positions recovered = Positions.from(record.getDoubted());
+    doubted = recovered.minus(lapsed);
+    held = held.plus(lapsed).plus(doubted);
+    committed = committed.plus(lapsed).plus(doubted);
+    // A scan or a purge that is under way began too early to count for them.
+    witnesses.forEach(witness -> witness.seen = witness.seen.plus(recovered));
     ever = ever.plus(Positions.from(record.getEverLapsed()));
     saga.hold(held);
   }
 
   /** Lapses that the authority has committed, and that no later confirmation has ended. */
   Positions withdrawn() {
-    return ever.minus(receipts.confirmed());
+    return ever.minus(receipts.confirmed()).minus(doubted);
   }
 
-  /** Withdraws again those of them that a recovered authority takes for confirmed. */
+  /** Withdraws again those of them that a recovered authority does not know of. */
   void reportAgain(Positions withdrawn) {
-    Positions forgotten = withdrawn.intersect(receipts.confirmed());
+    Positions forgotten = withdrawn.intersect(receipts.confirmed().plus(doubted));
     if (forgotten.isEmpty()) {
       return;
     }
@@ -94,6 +101,11 @@ final class Lapses {
     return receipts.confirmed().minus(held);
   }
 
+  /** Those of which no row should be left. Until its quarantine ends, a node owes some sweeps. */
+  Positions swept() {
+    return saga.quarantined() ? standing() : standing().plus(held);
+  }
+
   Positions held() {
     return held;
   }
@@ -110,7 +122,7 @@ final class Lapses {
   /** Reports rows by position, each standing or held. Runs {@code then} at the commit. */
   void found(SortedMap<Long, Long> rows, Find.Finder finder, Runnable then) {
     Positions positions = Positions.of(Longs.toArray(rows.keySet()));
-    Positions fresh = positions.minus(held);
+    Positions fresh = positions.minus(held.minus(doubted));
     if (!fresh.isEmpty()) {
       alarms.increment((double) fresh.size());
       LOG.error(
@@ -118,6 +130,7 @@ final class Lapses {
     }
     held = held.plus(positions);
     ever = ever.plus(positions);
+    doubted = doubted.minus(positions);
     witnesses.forEach(witness -> witness.seen = witness.seen.plus(positions));
     Finds.Builder finds = Finds.newBuilder();
     rows.forEach(

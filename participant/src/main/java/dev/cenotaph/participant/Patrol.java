@@ -107,7 +107,7 @@ final class Patrol {
 
   private void step(PatrolPass.Builder current) {
     String from = cursor;
-    Positions confirmed = lapses.standing().plus(lapses.held());
+    Positions confirmed = lapses.swept();
     worker.call(
         () -> {
           long began = loop.nanos();

@@ -28,7 +28,6 @@ class RejoinTest extends Scenario {
   void withdrawsAgainAConfirmationWhoseLapseTheAuthorityForgot() {
     long erasure = authority.fence("gone");
     pass(1000);
-    Positions beforeTheFind = authority.confirmed;
     rows.add(new Row("gone", 1));
     sweeperSkips.add("gone");
     RecheckOrder.Builder recheck = RecheckOrder.newBuilder().setNumber(1).setPosition(erasure);
@@ -37,7 +36,6 @@ class RejoinTest extends Scenario {
     assertThat(authority.confirmed.contains(erasure)).isFalse();
 
     authority.recover();
-    authority.confirmed = beforeTheFind;
     pass(1000);
     assertThat(authority.confirmed.contains(erasure)).isFalse();
 

@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
@@ -43,6 +44,7 @@ final class ScriptedAuthority implements AuthorityLink {
   Positions confirmed = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
   final List<Find> finds = new ArrayList<>();
+  private Positions doubted = Positions.NONE;
   long incarnation;
   long reported;
   private long era;
@@ -66,6 +68,7 @@ final class ScriptedAuthority implements AuthorityLink {
     era++;
     recoveredAt = log.position();
     confirmed = Positions.NONE;
+    doubted = Positions.range(1, recoveredAt);
   }
 
   @Override
@@ -107,6 +110,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setEra(era)
             .setRegisteredAt(recoveredAt)
             .setConfirmed(confirmed.toMessage())
+            .setCustody(NodeCustody.newBuilder().setDoubted(doubted.toMessage()))
             .setHead(log.head())
             .build());
   }
@@ -117,6 +121,7 @@ final class ScriptedAuthority implements AuthorityLink {
       return completedFuture(ReceiptReply.newBuilder().setStanding(Standing.RECOVERED).build());
     }
     confirmed = confirmed.plus(Positions.from(receipt.getVerified()));
+    doubted = doubted.minus(confirmed);
     for (Observation seen : receipt.getObservationsList()) {
       for (Find find : seen.getFound().getFindsList()) {
         finds.add(find);

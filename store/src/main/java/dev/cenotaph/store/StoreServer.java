@@ -51,7 +51,7 @@ public final class StoreServer {
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
-      services.add(new FenceCopyService(node.config().cluster(), newest::get));
+      services.add(new FenceCopyService(node.config().cluster(), node.grants(), newest::get));
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =

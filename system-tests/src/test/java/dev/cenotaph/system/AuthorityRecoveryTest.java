@@ -65,6 +65,7 @@ class AuthorityRecoveryTest {
     assertThat(recoveries()).singleElement().satisfies(e -> has(e, "lost", "authority-2"));
     has(cluster.audit("ann", "erasure_requested").get(0), "by", "operator");
     assertThat(cluster.audit("ann", "write_refused")).hasSize(1);
+    run(0, "hold", "confirm");
     cluster.awaitComplete(cluster.erase("bo"));
 
     cluster.restart("authority-2");
@@ -118,6 +119,76 @@ class AuthorityRecoveryTest {
   }
 
   @Test
+  void nobodyIsErasedUntilTheHoldsThatABackupLacksAreConfirmed() throws IOException {
+    String first = hold("ann");
+    cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).expect(423);
+    String backup = backup();
+    hold("bo");
+    wipeAuthority();
+
+    assertThat(run(0, "restore", "authority-0", "--from", backup)).contains("hold confirm");
+
+    assertThat(run(REFUSED, "erase", "bo")).contains("may have lost legal holds");
+    cluster.operate("POST", "/v1/erasures", Map.of("subject", "bo")).expect(409);
+    cluster.operate("POST", "/v1/holds/" + first + "/lift", Map.of()).expect(409);
+    hold("bo");
+    run(0, "hold", "confirm");
+    has(Iterables.getOnlyElement(events("holds_confirmed")), "holds", "2");
+    cluster.operate("POST", "/v1/erasures", Map.of("subject", "bo")).expect(423);
+    cluster.awaitComplete(cluster.erase("cy"));
+    cluster.awaitCount(LEDGER, "ann", 1);
+    cluster.awaitCount(LEDGER, "bo", 1);
+  }
+
+  @Test
+  void aBackupsConfirmationCountsOnlyOnceTheStoreHasBeenScannedAgain() throws Exception {
+    String id = cluster.erase("ann");
+    cluster.awaitComplete(id);
+    String backup = backup();
+    cluster.processes.stop(COPY);
+    new Planter(cluster, COPY).unindexed("ann", "back again");
+    wipeAuthority();
+
+    run(0, "restore", "authority-0", "--from", backup, "--lost", COPY);
+
+    has(cluster.erasure(id), "state", "partial");
+    cluster.look("/v1/erasures/" + id + "/certificate").expect(409);
+    soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"copy\"]"::equals);
+    cluster.restart(COPY);
+    JsonNode stores = cluster.awaitComplete(id).get("stores");
+    has(stores.get("copy"), "lapses", "1");
+    has(stores.get("ledger"), "lapses", "0");
+  }
+
+  @Test
+  void aBackupRevivesNoKeyAndForgetsNoStore() throws IOException {
+    String id = cluster.erase("ann");
+    cluster.awaitComplete(id);
+    String replaced = cluster.look("/v1/erasures/" + id + "/certificate").text("key_id");
+    String backup = backup();
+    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    Path config = cluster.layout.folder("authority-0").config();
+    byte[] withoutNotes = Files.readAllBytes(config);
+    Hosts.command(Map.of(), 0, dir, "store", "add", "notes", "--kind", "key-value");
+    Hosts.command(Map.of(), 0, dir, "stop", "notes-0");
+    Files.write(config, withoutNotes);
+    wipeAuthority();
+
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
+        .contains("notes-0 is registered but not configured");
+    run(0, "restore", "authority-0", "--from", backup, "--lost", "notes-0");
+
+    assertThat(cluster.awaitComplete(id).get("stores").has("notes")).isFalse();
+    assertThat(cluster.look("/v1/erasures/" + id + "/certificate").expect(200).text("key_id"))
+        .isNotEqualTo(replaced);
+    run(0, "hold", "confirm");
+    String later = cluster.erase("bo");
+    soon()
+        .until(
+            () -> cluster.erasure(later).get("pending_stores").toString(), "[\"notes\"]"::equals);
+  }
+
+  @Test
   void storesNoticeOldDisksAndRejoinWithoutARestart() throws IOException {
     rollBackTheDisksAfterErasing("ann");
     long pid = cluster.node(LEDGER).pid().orElseThrow();
@@ -155,7 +226,8 @@ class AuthorityRecoveryTest {
     cluster.node(COPY).kill();
     wipeAuthority();
     var order =
-        new AuthorityRecovery.Order("first", null, new TreeSet<>(List.of(COPY)), new TreeSet<>());
+        new AuthorityRecovery.Order(
+            "operator", null, new TreeSet<>(List.of(COPY)), new TreeSet<>());
     try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
       recovery.prepare();
       recovery.commit();
@@ -220,9 +292,18 @@ class AuthorityRecoveryTest {
     }
   }
 
+  private String hold(String subject) {
+    Map<String, String> hold = Map.of("subject", subject, "reason", "Case 7");
+    return cluster.operate("POST", "/v1/holds", hold).expect(201).text("id");
+  }
+
   private List<JsonNode> recoveries() {
+    return events("authority_recovered");
+  }
+
+  private List<JsonNode> events(String type) {
     return cluster.look("/v1/audit").items().stream()
-        .filter(event -> event.get("type").asText().equals("authority_recovered"))
+        .filter(event -> event.get("type").asText().equals(type))
         .toList();
   }
 

@@ -133,6 +133,7 @@ class OpenApiTest {
     post("/v1/erasures/batch", Map.of("subjects", List.of("cy", "bob")), 207);
     get("/v1/holds", "/v1/holds/" + hold, "/v1/erasures/" + request, "/v1/erasures");
     post("/v1/erasures/" + request + "/cancel", Map.of(), 200);
+    post("/v1/holds/confirm", Map.of(), 200);
     post("/v1/holds/" + hold + "/lift", Map.of(), 200);
   }
 

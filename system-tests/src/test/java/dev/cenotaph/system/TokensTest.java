@@ -130,7 +130,7 @@ class TokensTest {
     assertThat(cli(Map.of(), 0, "restore", "authority-0", "--from", saved.toString(), "--yes"))
         .contains("legal holds");
 
-    soon().until(() -> cluster.send("authority-0", token, "GET", "/v1/me", "").status() == 401);
+    assertThat(cluster.send("authority-0", token, "GET", "/v1/me", "").status()).isEqualTo(401);
     assertThat(cluster.erasure(held).at("/holds/0/expires_at").isNull()).isTrue();
   }
 

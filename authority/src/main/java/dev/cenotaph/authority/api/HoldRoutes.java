@@ -22,12 +22,14 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Places, lists and lifts legal holds. */
+/** Places, lists, lifts and confirms legal holds. */
 final class HoldRoutes {
   private final Authority authority;
   private final Controls controls;
 
   record Request(@Nullable Object subject, @Nullable String reason, @Nullable String expiresAt) {}
+
+  record Confirmed(long holds, long heldRequests) {}
 
   HoldRoutes(Authority authority) {
     this.authority = authority;
@@ -39,6 +41,7 @@ final class HoldRoutes {
     routes.get("/v1/holds", this::list, Calls.READERS);
     routes.get(
         "/v1/holds/{id}", context -> Bodies.write(context, find(id(context))), Calls.READERS);
+    routes.post("/v1/holds/confirm", this::confirm, Role.OPERATOR);
     routes.post("/v1/holds/{id}/lift", this::lift, Role.OPERATOR);
   }
 
@@ -67,6 +70,12 @@ final class HoldRoutes {
     long number = id(context);
     find(number);
     Bodies.write(context, find(change(context, Control.newBuilder().setLift(number))));
+  }
+
+  private void confirm(Context context) {
+    change(context, Control.newBuilder().setConfirmHolds(true));
+    HoldBook.Numbers now = Calls.await(controls.read(view -> view.controls().holds().numbers()));
+    Bodies.write(context, new Confirmed(now.active().size(), now.waiting().size()));
   }
 
   private void list(Context context) {

@@ -3,10 +3,8 @@ package dev.cenotaph.authority.proof;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.api.Calls;
-import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
-import dev.cenotaph.authority.audit.v1.NewKey;
-import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.proof.KeyRing;
@@ -31,7 +29,7 @@ record Keys(AuditLog audit) {
   /** Gives the new key's id. */
   String rotate(String by) {
     int known = all().size();
-    ByteString proposed = propose(known + 1, Action.of("key_rotated", by));
+    ByteString proposed = propose(known, by);
     if (!stored().get(known).getPublicKey().equals(proposed)) {
       throw new ConflictException("Someone else rotated the key at the same moment");
     }
@@ -44,7 +42,7 @@ record Keys(AuditLog audit) {
     if (!keys.isEmpty()) {
       return keys;
     }
-    propose(1, Action.of("key_created", "authority"));
+    propose(0, "authority");
     return stored();
   }
 
@@ -52,19 +50,9 @@ record Keys(AuditLog audit) {
     return Calls.await(audit.latest(state -> state.notes().keys()));
   }
 
-  private ByteString propose(int number, Action action) {
-    Signer fresh = Signer.generate();
-    SigningKey key =
-        SigningKey.newBuilder()
-            .setNumber(number)
-            .setPublicKey(ByteString.copyFrom(fresh.publicKey()))
-            .setPrivateKey(ByteString.copyFrom(fresh.privateKey()))
-            .build();
-    NewKey.Builder change =
-        NewKey.newBuilder()
-            .setKey(key)
-            .setAction(action.with("key_id", KeyRing.idOf(fresh.publicKey())).message());
-    Calls.await(audit.submit(Note.newBuilder().setKey(change).build()));
-    return key.getPublicKey();
+  private ByteString propose(int known, String by) {
+    FreshKey fresh = FreshKey.after(known, by);
+    Calls.await(audit.submit(fresh.note()));
+    return fresh.publicKey();
   }
 }

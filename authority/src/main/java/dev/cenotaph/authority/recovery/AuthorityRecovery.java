@@ -83,7 +83,9 @@ public final class AuthorityRecovery implements Closeable {
       images.addEmpty();
     }
     List<Chain> copies = ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores()));
-    checkNames(images.all(), copies);
+    Rolls rolls = new Rolls(config, images.all(), survey.stores());
+    Map<String, Integer> stores = storesInService(images.all(), rolls);
+    checkNames(stores, copies);
     List<Image> candidates = images.all().stream().filter(this::followed).toList();
     Image state =
         Collections.max(
@@ -94,9 +96,10 @@ public final class AuthorityRecovery implements Closeable {
     long number = Math.max(highest, System.currentTimeMillis() * NUMBERS_PER_MS) + LEAP;
 
     long kept = state.length();
-    registerForgotten(state, images.all());
+    registerForgotten(state, stores);
     Chain longest = mergeFences(state, copies);
     beginEra(state, survey, Recover.newBuilder().setRevision(number));
+    rolls.revokeAgain(state, order.by);
     Report report =
         new Report(
             state.name(),
@@ -106,6 +109,7 @@ public final class AuthorityRecovery implements Closeable {
             state.length() - kept,
             backupTakenAtMs);
     audit.record(report.toAction(order));
+    audit.replaceKey(order.by);
     prepared = new Prepared(survey, state, audit, new LogPosition(number, number));
     return report;
   }
@@ -136,22 +140,37 @@ public final class AuthorityRecovery implements Closeable {
     return !order.overruled.contains(copy.name());
   }
 
-  /** The registry may list nodes that the configuration lacks, and those hold fences too. */
-  private void checkNames(List<Image> images, List<Chain> copies) {
+  /**
+   * The shards of each store that is configured, or that any survivor knows of and none knows to be
+   * retired. One that joined after a backup may be known only by its nodes' tokens.
+   */
+  private Map<String, Integer> storesInService(List<Image> images, Rolls rolls) {
+    Map<String, Integer> shards = new LinkedHashMap<>();
+    rolls
+        .newcomers()
+        .forEach(node -> shards.merge(node.substring(0, node.lastIndexOf('-')), 1, Integer::sum));
+    List<StoreStatus> registered =
+        images.stream().flatMap(image -> image.view().stores().stream()).toList();
+    registered.forEach(store -> shards.put(store.name(), store.nodes().size()));
+    registered.stream().filter(s -> s.retired() != null).forEach(s -> shards.remove(s.name()));
+    config.cluster().stores().forEach(store -> shards.put(store.name(), store.shards()));
+    return shards;
+  }
+
+  /** Nodes that the configuration lacks hold fences too. */
+  private void checkNames(Map<String, Integer> stores, List<Chain> copies) {
     Set<String> known = new HashSet<>();
     config.cluster().nodes().stream().map(NodeSpec::name).forEach(known::add);
     List<String> problems = new ArrayList<>();
-    for (Image image : images) {
-      for (StoreStatus store : image.view().stores()) {
-        for (StoreStatus.NodeStatus node : store.nodes()) {
-          if (store.retired() == null
-              && known.add(node.name())
-              && !order.lost.contains(node.name())) {
-            problems.add(node.name() + " is registered but not configured; add it, or use --lost");
+    stores.forEach(
+        (store, shards) -> {
+          for (int shard = 0; shard < shards; shard++) {
+            String node = store + "-" + shard;
+            if (known.add(node) && !order.lost.contains(node)) {
+              problems.add(node + " is registered but not configured; add it, or use --lost");
+            }
           }
-        }
-      }
-    }
+        });
     order.lost.forEach(name -> checkArgument(known.contains(name), "No node is named %s", name));
     Set<String> read = Maps.uniqueIndex(copies, Chain::name).keySet();
     order.overruled.forEach(
@@ -170,13 +189,8 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /** Before any fence is added: an erasure that precedes every store would be complete at once. */
-  private void registerForgotten(Image state, List<Image> images) {
-    Map<String, Integer> shards = new LinkedHashMap<>();
-    config.cluster().stores().forEach(store -> shards.put(store.name(), store.shards()));
-    images.stream()
-        .flatMap(image -> image.view().stores().stream())
-        .filter(store -> store.retired() == null)
-        .forEach(store -> shards.putIfAbsent(store.name(), store.nodes().size()));
+  private void registerForgotten(Image state, Map<String, Integer> stores) {
+    Map<String, Integer> shards = new LinkedHashMap<>(stores);
     state.view().stores().forEach(store -> shards.remove(store.name()));
     shards.forEach(
         (store, count) ->

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.recovery;
 
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditMachine;
+import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
@@ -72,6 +73,11 @@ final class Image implements Chain, Closeable {
 
   void record(Action action) {
     audit.apply(0, action.command());
+  }
+
+  /** The state's own key may have been replaced since, because it was in other hands. */
+  void replaceKey(String by) {
+    audit.apply(0, FreshKey.after(audit.look(state -> state.notes().keys().size()), by).command());
   }
 
   void seedFences(NodeConfig node, LogPosition position) throws IOException {

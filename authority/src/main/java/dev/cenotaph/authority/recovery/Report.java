@@ -39,7 +39,9 @@ public record Report(
 
   private String controls() {
     return ("Stores keep no copy of legal holds. Any hold, held request, cancellation, pause or new token"
-            + " that %s did not have is lost: check the holds before you erase anyone.")
+            + " that %s did not have is lost. Erasures are refused until an operator confirms"
+            + " the holds, and earlier ones are partial until each store has been scanned again."
+            + " A new key signs from now on: keep your old key file.")
         .formatted(stateFrom);
   }
 

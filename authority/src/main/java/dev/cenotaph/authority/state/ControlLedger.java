@@ -134,7 +134,7 @@ final class ControlLedger {
   void recovered(Intent intent, long revision) {
     recoveredIn = revision;
     tokens.leap(revision);
-    holds.stopExpiries(intent);
+    holds.recovered(intent);
     view = null;
   }
 
@@ -146,6 +146,7 @@ final class ControlLedger {
       case PLACE -> holds.place(control.getPlace(), intent);
       case LIFT -> holds.lift(control.getLift(), intent);
       case CANCEL -> holds.cancel(control.getCancel(), intent, revision);
+      case CONFIRM_HOLDS -> holds.confirm(intent);
       case EXPIRE -> {
         holds.expire(intent);
         yield Outcome.newBuilder();

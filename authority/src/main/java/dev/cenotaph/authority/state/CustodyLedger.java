@@ -57,11 +57,25 @@ final class CustodyLedger {
     return node.keeping(next);
   }
 
+  /**
+   * Withdraws every confirmation and purge, because a recovered state may lack a later find or
+   * restore. That goes for positions that it never saw confirmed too: the receipt may be lost.
+   */
+  NodeState recovered(NodeState node, long position, long atMs) {
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    if (!node.kept().purged().isEmpty()) {
+      owePurge(next.clearPurged(), atMs);
+    }
+    return node.keeping(next.setDoubted(Positions.range(1, position).toMessage()));
+  }
+
   /** Ends the lapses among the positions that a receipt confirms, and starts the purge's clock. */
   NodeState verified(Member member, NodeState node, Positions verified, long atMs) {
     Kept kept = node.kept();
     Positions mended = verified.intersect(kept.lapsed());
-    if (verified.isEmpty() || (mended.isEmpty() && kept.record().getUnpurgedSinceMs() != 0)) {
+    boolean unchanged =
+        mended.isEmpty() && kept.doubted().isEmpty() && kept.record().getUnpurgedSinceMs() != 0;
+    if (verified.isEmpty() || unchanged) {
       return node;
     }
     mended.forEachRange(
@@ -72,6 +86,7 @@ final class CustodyLedger {
           }
         });
     NodeCustody.Builder next = kept.record().toBuilder();
+    next.setDoubted(kept.doubted().minus(verified).toMessage());
     owePurge(next.setLapsed(kept.lapsed().minus(mended).toMessage()), atMs);
     return node.keeping(next);
   }

@@ -131,7 +131,10 @@ public final class FenceState {
 
   private Outcome.Builder apply(Change change, Intent intent) {
     return switch (change.getKindCase()) {
-      case ERASE -> new Intake(log, records, controls.holds(), change, intent).finish(this::append);
+      case ERASE ->
+          controls.holds().unconfirmed()
+              ? conflict(HoldLedger.UNCONFIRMED)
+              : new Intake(log, records, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->
@@ -324,6 +327,11 @@ public final class FenceState {
     era = new Era(stamp(intent));
     controls.recovered(intent, revision);
     Era.seat(recover.getRunningList(), registry, nodes);
+    for (Registration store : registry.active().toList()) {
+      nodes
+          .subList(store.getFirstNode(), store.getFirstNode() + store.getShards())
+          .replaceAll(node -> custody.recovered(node, log.position(), intent.getAtMs()));
+    }
     Map<String, Integer> leases = new TreeMap<>(longestLeasesMs);
     recover.getLeasesMsMap().forEach((node, leaseMs) -> leases.merge(node, leaseMs, Math::max));
     longestLeasesMs = ImmutableSortedMap.copyOf(leases);

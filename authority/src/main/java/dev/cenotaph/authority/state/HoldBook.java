@@ -31,11 +31,13 @@ public final class HoldBook {
   private final ControlRecords records;
   private final Numbers numbers;
   private final long nextExpiryMs;
+  private final boolean unconfirmed;
 
-  HoldBook(ControlRecords records, Numbers numbers, long nextExpiryMs) {
+  HoldBook(ControlRecords records, Numbers numbers, long nextExpiryMs, boolean unconfirmed) {
     this.records = records;
     this.numbers = numbers;
     this.nextExpiryMs = nextExpiryMs;
+    this.unconfirmed = unconfirmed;
   }
 
   /** A held request's id, which cannot be taken for an erasure's. */
@@ -50,6 +52,11 @@ public final class HoldBook {
   /** When the next hold expires, or 0 if none will. */
   public long nextExpiryMs() {
     return nextExpiryMs;
+  }
+
+  /** Whether erasures are refused until an operator has confirmed the holds. */
+  public boolean unconfirmed() {
+    return unconfirmed;
   }
 
   public Optional<Hold> hold(long number) {
@@ -103,6 +110,7 @@ public final class HoldBook {
         .setActive(numbers.active.toMessage())
         .setWaiting(numbers.waiting.toMessage())
         .setCancelled(numbers.cancelled.toMessage())
+        .setUnconfirmed(unconfirmed)
         .build();
   }
 }

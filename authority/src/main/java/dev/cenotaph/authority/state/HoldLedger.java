@@ -31,6 +31,9 @@ import java.util.function.BiConsumer;
  */
 final class HoldLedger {
   static final int HOLDS_PER_SUBJECT = 100;
+  static final String UNCONFIRMED =
+      "The authority was recovered and may have lost legal holds, so it erases nobody. Check the"
+          + " holds, run \"cenotaph hold confirm\", and ask again";
   private static final int MAX_ACTIVE = 100_000;
   private static final int EXPIRIES_PER_COMMAND = 1000;
 
@@ -52,6 +55,7 @@ final class HoldLedger {
   private Positions active;
   private Positions waiting;
   private Positions cancelled;
+  private boolean unconfirmed;
 
   HoldLedger(
       SavedHolds saved,
@@ -68,6 +72,7 @@ final class HoldLedger {
     active = Positions.from(saved.getActive());
     waiting = Positions.from(saved.getWaiting());
     cancelled = Positions.from(saved.getCancelled());
+    unconfirmed = saved.getUnconfirmed();
     active.stream().mapToObj(records::hold).forEach(this::remember);
     waiting.stream().forEach(n -> waitingBySubject.put(records.request(n).getSubject(), n));
     cancelled.stream()
@@ -76,9 +81,16 @@ final class HoldLedger {
   }
 
   HoldBook book() {
-    long nextExpiryMs = expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
+    long nextExpiryMs = unconfirmed || expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
     return new HoldBook(
-        records, new HoldBook.Numbers(holds, requests, active, waiting, cancelled), nextExpiryMs);
+        records,
+        new HoldBook.Numbers(holds, requests, active, waiting, cancelled),
+        nextExpiryMs,
+        unconfirmed);
+  }
+
+  boolean unconfirmed() {
+    return unconfirmed;
   }
 
   boolean isHeld(String subject) {
@@ -123,14 +135,18 @@ final class HoldLedger {
   /** Lifting a hold that has ended changes nothing. */
   Outcome.Builder lift(long number, Intent intent) {
     if (active.contains(number)) {
-      end(records.hold(number), false, intent);
+      Hold hold = records.hold(number);
+      if (unconfirmed && startsRequest(hold)) {
+        return conflict(UNCONFIRMED);
+      }
+      end(hold, false, intent);
     }
     return Outcome.newBuilder().setNumber(number);
   }
 
   void expire(Intent intent) {
     expiring.stream()
-        .takeWhile(hold -> hold.getExpiresAtMs() <= intent.getAtMs())
+        .takeWhile(hold -> !unconfirmed && hold.getExpiresAtMs() <= intent.getAtMs())
         .limit(EXPIRIES_PER_COMMAND)
         .toList()
         .forEach(hold -> end(hold, true, intent));
@@ -196,9 +212,11 @@ final class HoldLedger {
 
   /**
    * After a recovery a request may have been cancelled, or a hold added, in commands that are lost.
-   * So no hold that a request waits for ends by itself: an operator must lift it.
+   * So nobody is erased until an operator has confirmed the holds, and no hold that a request waits
+   * for ends by itself.
    */
-  void stopExpiries(Intent intent) {
+  void recovered(Intent intent) {
+    unconfirmed = true;
     for (Hold hold : List.copyOf(expiring)) {
       if (waitingBySubject.containsKey(hold.getSubject())) {
         Hold lasting = hold.toBuilder().clearExpiresAtMs().build();
@@ -208,6 +226,23 @@ final class HoldLedger {
         events.add(event("hold_expiry_removed", hold, intent));
       }
     }
+  }
+
+  /** Confirming them again changes nothing. */
+  Outcome.Builder confirm(Intent intent) {
+    if (unconfirmed) {
+      unconfirmed = false;
+      events.add(
+          Events.of("holds_confirmed", intent)
+              .putDetails("holds", Long.toString(active.size()))
+              .putDetails("held_requests", Long.toString(waiting.size())));
+    }
+    return Outcome.newBuilder();
+  }
+
+  private boolean startsRequest(Hold ending) {
+    return waitingBySubject.containsKey(ending.getSubject())
+        && activeBySubject.get(ending.getSubject()).size() == 1;
   }
 
   private void end(Hold hold, boolean expired, Intent intent) {

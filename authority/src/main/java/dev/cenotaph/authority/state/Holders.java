@@ -17,7 +17,7 @@ record Holders(Member owner, long position, List<NodeState> nodes, Records recor
     }
     int first = owner.store().getFirstNode();
     for (int node = first; node < first + owner.store().getShards(); node++) {
-      if (nodes.get(node).kept().lapsed().contains(position)) {
+      if (nodes.get(node).kept().withholds(position)) {
         return false;
       }
     }

@@ -62,6 +62,6 @@ record NodeState(
 
   /** The confirmations that stand. */
   Positions confirmed() {
-    return progress.minus(kept.lapsed());
+    return progress.minus(kept.lapsed()).minus(kept.doubted());
   }
 }

@@ -58,7 +58,10 @@ public class RecoverCommand extends NodeCommand {
       cluster.node(node).start();
       recovery.admit();
       cluster.awaitReady(node);
-      print(report, "Recovered. The other nodes, stores included, rejoin by themselves.");
+      print(
+          report,
+          "Recovered. The other nodes, stores included, rejoin by themselves. Nobody is erased"
+              + " until you have checked the holds and run \"cenotaph hold confirm\".");
     } catch (RecoveryRefusedException e) {
       throw new Failure(Failure.Kind.REFUSED, e.getMessage());
     }

@@ -15,7 +15,12 @@ import picocli.CommandLine.Parameters;
     description = "Place, list and lift legal holds, which keep a subject from being erased.",
     synopsisSubcommandLabel = "COMMAND",
     footer = {"%nExamples:", "  cenotaph hold list --dir run", "  cenotaph hold lift 3 --dir run"},
-    subcommands = {HoldCommands.Place.class, HoldCommands.Show.class, HoldCommands.Lift.class})
+    subcommands = {
+      HoldCommands.Place.class,
+      HoldCommands.Show.class,
+      HoldCommands.Lift.class,
+      HoldCommands.Confirm.class
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class HoldCommands {
   @Command(
@@ -74,6 +79,32 @@ public final class HoldCommands {
           "placed_by",
           "expires_at",
           "reason");
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description = {
+        "After a recovery of the authority, say that the holds are right. Nobody is erased until then.",
+        "First place again each hold, and cancel again each held request, that the recovery lost. This is audited."
+      },
+      footer = "  cenotaph hold confirm --dir run")
+  static final class Confirm extends ClusterCommand {
+    @Option(
+        names = {"-y", "--yes"},
+        description = "Do not ask.")
+    boolean yes;
+
+    @Override
+    protected void run() throws IOException {
+      if (!yes) {
+        confirm("Does \"cenotaph hold list\" show every hold that should be in force?");
+      }
+      JsonNode confirmed = httpApi().post("/v1/holds/confirm", Map.of());
+      print(
+          confirmed,
+          "Confirmed. Holds in force: %s. Erasures are accepted."
+              .formatted(confirmed.path("holds").asText()));
     }
   }
 

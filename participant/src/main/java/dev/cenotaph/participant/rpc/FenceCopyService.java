@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.FenceCopyGrpc;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
@@ -21,11 +22,14 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
   private static final long MAX_FENCES = 8192;
 
   private final ClusterMap cluster;
+  private final Grants grants;
   private final Supplier<@Nullable Participant> current;
 
   /** {@code current} gives the node's newest participant, or null before the first. */
-  public FenceCopyService(ClusterMap cluster, Supplier<@Nullable Participant> current) {
+  public FenceCopyService(
+      ClusterMap cluster, Grants grants, Supplier<@Nullable Participant> current) {
     this.cluster = cluster;
+    this.grants = grants;
     this.current = current;
   }
 
@@ -38,7 +42,9 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
       throw Status.ABORTED.withDescription("It is loading its fences").asRuntimeException();
     }
     long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
-    reply.onNext(participant.fenceCopy(request.getAfter(), limit));
+    FenceCopyReply copy = participant.fenceCopy(request.getAfter(), limit);
+    boolean survey = request.equals(FenceCopyRequest.getDefaultInstance());
+    reply.onNext(survey ? copy.toBuilder().setRoll(grants.roll()).build() : copy);
     reply.onCompleted();
   }
 }

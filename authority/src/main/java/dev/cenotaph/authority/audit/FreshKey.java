@@ -1,0 +1,37 @@
+package dev.cenotaph.authority.audit;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.audit.v1.NewKey;
+import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.audit.v1.SigningKey;
+import dev.cenotaph.proof.KeyRing;
+import dev.cenotaph.proof.Signer;
+
+/** A new signing key, as the note that adds it together with its action. */
+public record FreshKey(Note note) {
+  /** The note takes effect only if the cluster has had exactly {@code known} keys. */
+  public static FreshKey after(int known, String by) {
+    Signer fresh = Signer.generate();
+    Action action =
+        Action.of(known == 0 ? "key_created" : "key_rotated", by)
+            .with("key_id", KeyRing.idOf(fresh.publicKey()));
+    SigningKey.Builder key =
+        SigningKey.newBuilder()
+            .setNumber(known + 1L)
+            .setPublicKey(ByteString.copyFrom(fresh.publicKey()))
+            .setPrivateKey(ByteString.copyFrom(fresh.privateKey()));
+    return new FreshKey(
+        Note.newBuilder()
+            .setKey(NewKey.newBuilder().setKey(key).setAction(action.message()))
+            .build());
+  }
+
+  public ByteString publicKey() {
+    return note.getKey().getKey().getPublicKey();
+  }
+
+  /** The audit group's command that stores this key. */
+  public ByteString command() {
+    return AuditCommands.encode(note);
+  }
+}
