@@ -2,6 +2,7 @@ package dev.cenotaph.engines.appendlog;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import dev.cenotaph.engines.HashFilter;
 import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class DiskIndex implements Index, Closeable {
   private static final int BLOCK_BYTES = (1 + BLOCK_PLACES) * Long.BYTES;
 
   private final SharedFile file;
-  private final SubjectFilter filter;
+  private final HashFilter filter;
   private final LongBuffer marks;
   private final LongBuffer bucketStarts;
 
@@ -73,7 +74,7 @@ final class DiskIndex implements Index, Closeable {
       if (checksum != SharedFile.checksum(mapped, Head.SIZES_AT, head.bytes())) {
         throw FileHeader.damaged(path);
       }
-      filter = new SubjectFilter(head.filterIn(mapped));
+      filter = new HashFilter(head.filterIn(mapped));
       marks = head.marksIn(mapped);
       bucketStarts = head.bucketStartsIn(mapped);
     } catch (IOException e) {
@@ -87,14 +88,14 @@ final class DiskIndex implements Index, Closeable {
     int runs = source.runCount();
     int buckets = 1 + runs / RUNS_PER_BUCKET;
     long[] marks = source.marks();
-    Head head = new Head(SubjectFilter.wordsFor(runs), marks.length, buckets + 1);
+    Head head = new Head(HashFilter.wordsFor(runs), marks.length, buckets + 1);
 
     int[] bucketBytes = new int[buckets];
     int bytes = head.bytes() + buckets * Long.BYTES;
     int blocksAt = bytes;
     for (int run = 0; run < runs; run++) {
       int size = source.run(run).size();
-      bucketBytes[SubjectFilter.spread(source.hash(run), buckets)] += entryBytes(size);
+      bucketBytes[HashFilter.spread(source.hash(run), buckets)] += entryBytes(size);
       blocksAt += entryBytes(size);
       bytes += entryBytes(size) + blocksBytes(size);
     }
@@ -109,11 +110,11 @@ final class DiskIndex implements Index, Closeable {
       filledTo[bucket] = (int) starts.get(bucket) + Long.BYTES;
       starts.put(bucket + 1, (long) filledTo[bucket] + bucketBytes[bucket]);
     }
-    SubjectFilter filter = new SubjectFilter(head.filterIn(out));
+    HashFilter filter = new HashFilter(head.filterIn(out));
     for (int number = 0; number < runs; number++) {
       long hash = source.hash(number);
       Run run = source.run(number);
-      int bucket = SubjectFilter.spread(hash, buckets);
+      int bucket = HashFilter.spread(hash, buckets);
       filter.add(hash);
       writeRun(hash, run, out.position(filledTo[bucket]), blocksAt);
       filledTo[bucket] += entryBytes(run.size());
@@ -138,7 +139,7 @@ final class DiskIndex implements Index, Closeable {
     if (!mayHold(hash)) {
       return List.of();
     }
-    int bucket = SubjectFilter.spread(hash, bucketStarts.limit() - 1);
+    int bucket = HashFilter.spread(hash, bucketStarts.limit() - 1);
     long start = bucketStarts.get(bucket);
     LongBuffer entries = readChecked(start, (int) (bucketStarts.get(bucket + 1) - start));
     List<Run> found = new ArrayList<>(1);

@@ -1,76 +1,55 @@
 package dev.cenotaph.engines.search;
 
-import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.Change;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.function.IntConsumer;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
- * Documents that wait to become a segment. They can be counted and removed where they are, so an
- * erasure never forces a small segment. They lie in a few arrays, which cost the collector little.
+ * Documents that wait to become a segment. They can be searched, counted and removed where they
+ * are, so nothing forces a small segment. They lie in a few arrays, which cost the collector
+ * little.
  *
  * <p>It is not thread-safe, but once nothing more is added, only which documents are live changes.
  */
 final class Buffer {
-  /** A segment pays for each distinct word once, so a larger one costs less for each document. */
-  static final int MAX_DOCUMENTS = 1 << 16;
+  /** A segment pays for each distinct word once, and large segments are seldom merged. */
+  static final int MAX_DOCUMENTS = 1 << 18;
 
-  private static final int MAX_TEXT_BYTES = 12 << 20;
-  private static final int NONE = -1;
+  /** Two buffers and the making of a segment take several times this. */
+  private static final long MAX_BYTES = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  /** What a distinct word takes in the two dictionaries. */
+  private static final int TERM_BYTES = 64;
 
   final FieldBuffer text = new FieldBuffer();
-  final Key subjects = new Key();
-  final Key ids = new Key();
+
+  private final BufferedRows rows = new BufferedRows();
+  private final Chains bySubject = new Chains();
+  private final Chains byId = new Chains();
   private final ShortWords shortWords = new ShortWords(text);
+  private final BytesRef spare = new BytesRef();
+
+  /** An overwritten document keeps its bit. */
   private final FixedBitSet live = new FixedBitSet(MAX_DOCUMENTS);
-  private long[] generations = {};
-  private long[] offsets = {};
-  private int size;
-  private long textBytes;
 
-  /** A field with one term in each document, by which its documents can be found. */
-  static final class Key {
-    final FieldBuffer field = new FieldBuffer();
-    private int[] newestOfTerm = {};
-    private int[] earlier = {};
+  private long valueBytes;
 
-    /** Returns the last document that had this term. */
-    private int add(BytesRef term, int doc) {
-      int known = field.terms.size();
-      int number = field.add(term);
-      field.endDocument();
-      newestOfTerm = ArrayUtil.grow(newestOfTerm, number + 1);
-      earlier = ArrayUtil.grow(earlier, doc + 1);
-      earlier[doc] = number == known ? NONE : newestOfTerm[number];
-      newestOfTerm[number] = doc;
-      return earlier[doc];
-    }
-
-    private int newest(BytesRef term) {
-      int number = field.terms.find(term);
-      return number < 0 ? NONE : newestOfTerm[number];
-    }
-  }
+  /** The documents at one moment, which any thread may read. */
+  record View(Tokens text, BufferedRows rows, FixedBitSet live) {}
 
   void add(Change.Put put, Words words) throws IOException {
-    ByteString value = put.value().load();
-    words.split(value, shortWords::add);
+    words.split(put.value().load(), shortWords::add);
     shortWords.endDocument();
-    textBytes += value.size();
-    int doc = size++;
-    subjects.add(new BytesRef(put.subject()), doc);
-    int replaced = ids.add(Documents.id(put.subject(), put.key()), doc);
-    if (replaced != NONE) {
-      live.clear(replaced);
-    }
+    valueBytes += put.value().size();
+
+    int doc = rows.size();
+    rows.add(put);
+    bySubject.add(Chains.hash(rows.subject(doc, spare)));
+    byId.add(Chains.hash(rows.id(doc, spare)));
     live.set(doc);
-    generations = ArrayUtil.grow(generations, size);
-    generations[doc] = put.generation();
-    offsets = ArrayUtil.grow(offsets, size);
-    offsets[doc] = put.offset();
   }
 
   /** Returns how many documents it removed. */
@@ -78,36 +57,51 @@ final class Buffer {
     return visit(selection, live::clear);
   }
 
+  /** Counts each row once. */
   int count(Selection selection) {
-    return visit(selection, doc -> {});
+    BytesRef id = new BytesRef();
+    int[] overwritten = {0};
+    int all = visit(selection, doc -> overwritten[0] += newest(rows.id(doc, id)) == doc ? 0 : 1);
+    return all - overwritten[0];
+  }
+
+  /** The offset of the row's last write, if that is here. */
+  OptionalLong newestOffset(BytesRef id) {
+    int doc = newest(id);
+    return doc == Chains.NONE ? OptionalLong.empty() : OptionalLong.of(rows.offset(doc));
   }
 
   int size() {
-    return size;
+    return rows.size();
   }
 
   boolean isFull() {
-    return size == MAX_DOCUMENTS || textBytes >= MAX_TEXT_BYTES;
+    long wordBytes =
+        (long) Integer.BYTES * text.tokenCount() + (long) TERM_BYTES * text.terms.size();
+    return size() == MAX_DOCUMENTS || Math.max(valueBytes, wordBytes + rows.idBytes()) >= MAX_BYTES;
   }
 
-  long generation(int doc) {
-    return generations[doc];
+  View view() {
+    return new View(text.tokens(), rows.soFar(), new FixedBitSet(live.getBits().clone(), size()));
   }
 
-  long offset(int doc) {
-    return offsets[doc];
-  }
-
-  /** Which documents are live now. */
-  FixedBitSet copyOfLive() {
-    return new FixedBitSet(live.getBits().clone(), size);
+  private int newest(BytesRef id) {
+    int doc = byId.newest(Chains.hash(id));
+    while (doc != Chains.NONE && !rows.id(doc, spare).bytesEquals(id)) {
+      doc = byId.before(doc);
+    }
+    return doc;
   }
 
   private int visit(Selection selection, IntConsumer visitor) {
-    Key key = selection.field().equals(Documents.ID) ? ids : subjects;
+    boolean oneRow = selection.field().equals(Documents.ID);
+    Chains chains = oneRow ? byId : bySubject;
+    BytesRef term = selection.term();
     int visited = 0;
-    for (int doc = key.newest(selection.term()); doc != NONE; doc = key.earlier[doc]) {
-      if (live.get(doc) && generations[doc] <= selection.throughGeneration()) {
+    for (int doc = chains.newest(Chains.hash(term)); doc != Chains.NONE; doc = chains.before(doc)) {
+      if (live.get(doc)
+          && rows.generation(doc) <= selection.throughGeneration()
+          && (oneRow ? rows.id(doc, spare) : rows.subject(doc, spare)).bytesEquals(term)) {
         visitor.accept(doc);
         visited++;
       }

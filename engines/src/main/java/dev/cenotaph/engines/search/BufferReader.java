@@ -1,6 +1,7 @@
 package dev.cenotaph.engines.search;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.FilterLeafReader;
@@ -17,93 +18,93 @@ import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows Lucene a finished buffer as if it were a segment, for it to write as one. That skips the
- * work that {@link IndexWriter#addDocument} does for each word, which is most of indexing.
+ * Shows Lucene buffered documents as if they were a segment, to search or to write as one. That
+ * skips the work that {@link IndexWriter#addDocument} does for each word, which is most of
+ * indexing.
  */
 final class BufferReader extends FilterLeafReader {
-  private final Buffer buffer;
-  private final FixedBitSet live;
+  private final Contents contents;
+
+  /**
+   * @param live null if every document is
+   */
+  record Contents(
+      Tokens text, BufferedRows rows, @Nullable FixedBitSet live, Map<String, Terms> fields) {}
 
   /**
    * @param model any segment of {@link Documents}, for its schema
    */
-  BufferReader(LeafReader model, Buffer buffer, FixedBitSet live) {
+  BufferReader(LeafReader model, Contents contents) {
     super(model);
-    this.buffer = buffer;
-    this.live = live;
+    this.contents = contents;
   }
 
   @Override
   public int maxDoc() {
-    return live.length();
+    return contents.rows().size();
   }
 
   @Override
   public int numDocs() {
-    return live.cardinality();
+    FixedBitSet live = contents.live();
+    return live == null ? maxDoc() : live.cardinality();
   }
 
   @Override
-  public Bits getLiveDocs() {
-    return live;
+  public @Nullable Bits getLiveDocs() {
+    return contents.live();
   }
 
   @Override
   public @Nullable Terms terms(String field) {
-    return switch (field) {
-      case Documents.TEXT -> new InvertedField(buffer.text, true);
-      case Documents.SUBJECT -> new InvertedField(buffer.subjects.field, false);
-      case Documents.ID -> new InvertedField(buffer.ids.field, false);
-      default -> null;
-    };
+    return contents.fields().get(field);
   }
 
   /** A document's length in words, as BM25 encodes it. */
   @Override
   public NumericDocValues getNormValues(String field) {
-    FieldBuffer text = buffer.text;
-    return numbers(doc -> SmallFloat.intToByte4(text.firstToken(doc + 1) - text.firstToken(doc)));
+    return numbers(doc -> SmallFloat.intToByte4(contents.text().length(doc)));
   }
 
   @Override
   public NumericDocValues getNumericDocValues(String field) {
-    return numbers(field.equals(Documents.OFFSET) ? buffer::offset : buffer::generation);
+    BufferedRows rows = contents.rows();
+    return numbers(field.equals(Documents.OFFSET) ? rows::offset : rows::generation);
   }
 
   @Override
   public BinaryDocValues getBinaryDocValues(String field) {
-    FieldBuffer ids = buffer.ids.field;
-    NumericDocValues terms = numbers(ids::termOf);
+    NumericDocValues docs = numbers(doc -> doc);
     BytesRef id = new BytesRef();
     return new BinaryDocValues() {
       @Override
       public BytesRef binaryValue() throws IOException {
-        return ids.terms.get((int) terms.longValue(), id);
+        return contents.rows().id((int) docs.longValue(), id);
       }
 
       @Override
       public boolean advanceExact(int target) throws IOException {
-        return terms.advanceExact(target);
+        return docs.advanceExact(target);
       }
 
       @Override
       public int docID() {
-        return terms.docID();
+        return docs.docID();
       }
 
       @Override
       public int nextDoc() throws IOException {
-        return terms.nextDoc();
+        return docs.nextDoc();
       }
 
       @Override
       public int advance(int target) throws IOException {
-        return terms.advance(target);
+        return docs.advance(target);
       }
 
       @Override
       public long cost() {
-        return terms.cost();
+        return docs.cost();
       }
     };
   }

@@ -23,8 +23,8 @@ final class Documents {
   private static final String GENERATION = "generation";
   static final String OFFSET = "offset";
 
-  /** No id or key has a space. */
-  private static final char SEPARATOR = ' ';
+  /** Below every character of an id or key, so rows in order of id are in order of subject. */
+  static final char SEPARATOR = ' ';
 
   /** The row that a document was made from. */
   record Source(String subject, String key, long generation, long offset) {}

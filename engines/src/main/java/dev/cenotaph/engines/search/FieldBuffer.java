@@ -1,15 +1,13 @@
 package dev.cenotaph.engines.search;
 
-import org.apache.lucene.util.ArrayUtil;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
 
-/**
- * One field of a {@link Buffer}'s documents: its distinct terms, and their numbers as they came.
- */
+/** The text of a {@link Buffer}'s documents: its distinct terms, and their numbers as they came. */
 final class FieldBuffer {
   final BytesRefHash terms = new BytesRefHash();
-  private int[] tokens = {};
+  private int[] tokens = new int[64];
   private int tokenCount;
 
   /** The first token of each document, and of the one to come. */
@@ -17,11 +15,9 @@ final class FieldBuffer {
 
   private int documents;
 
-  /** Adds a term to the document in progress, and returns its number. */
-  int add(BytesRef term) {
-    int number = numberOf(term);
-    setToken(reserveToken(), number);
-    return number;
+  /** Adds a term to the document in progress. */
+  void add(BytesRef term) {
+    setToken(reserveToken(), numberOf(term));
   }
 
   /** Gives a new term the next number. */
@@ -31,7 +27,9 @@ final class FieldBuffer {
   }
 
   int reserveToken() {
-    tokens = ArrayUtil.grow(tokens, tokenCount + 1);
+    if (tokenCount == tokens.length) {
+      tokens = Arrays.copyOf(tokens, 2 * tokenCount);
+    }
     return tokenCount++;
   }
 
@@ -40,19 +38,18 @@ final class FieldBuffer {
   }
 
   void endDocument() {
-    starts = ArrayUtil.grow(starts, documents + 2);
+    if (documents + 1 == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * starts.length);
+    }
     starts[++documents] = tokenCount;
   }
 
-  int documents() {
-    return documents;
+  int tokenCount() {
+    return tokenCount;
   }
 
-  int firstToken(int doc) {
-    return starts[doc];
-  }
-
-  int termOf(int token) {
-    return tokens[token];
+  /** The documents so far. More may be added while another thread reads these. */
+  Tokens tokens() {
+    return new Tokens(tokens, starts, documents);
   }
 }

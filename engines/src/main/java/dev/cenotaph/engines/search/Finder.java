@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.search;
 
+import dev.cenotaph.engines.HashFilter;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.IndexReader;
@@ -34,13 +35,13 @@ final class Finder {
   }
 
   private void find(LeafReader segment, Visitor visitor) throws IOException {
-    TermFilters.Filter filter = filters.of(segment);
+    HashFilter filter = filters.of(segment);
     TermsEnum subjects = Terms.getTerms(segment, Documents.SUBJECT).iterator();
     TermsEnum ids = Terms.getTerms(segment, Documents.ID).iterator();
     Bits live = segment.getLiveDocs();
     PostingsEnum docs = null;
     for (int i = 0; i < hashes.length; i++) {
-      if (!filter.mayHave(hashes[i])) {
+      if (!filter.mayHold(hashes[i])) {
         continue;
       }
       Selection selection = selections.get(i);

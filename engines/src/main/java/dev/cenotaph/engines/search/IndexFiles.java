@@ -23,11 +23,11 @@ final class IndexFiles {
 
   private static final int SMALL_SEGMENTS_TOTAL_MIB = 24;
 
-  /** Frequent queries make tiny segments. Above their size, Lucene would merge them repeatedly. */
+  /** A quiet store makes tiny segments. Above their size, Lucene would merge them repeatedly. */
   private static final double FLOOR_SEGMENT_MIB = 0.1;
 
   /** A merge costs about as much as indexing did, so a document should go through few. */
-  private static final int SEGMENTS_A_TIER = 24;
+  private static final int SEGMENTS_A_TIER = 40;
 
   /** Overwrites can leave this share of the index dead. It is the most that Lucene allows. */
   private static final int DELETED_PERCENT = 50;
@@ -50,7 +50,7 @@ final class IndexFiles {
         new FilterDirectory(files) {
           @Override
           public IndexOutput createOutput(String name, IOContext context) throws IOException {
-            return context.context == IOContext.Context.MERGE
+            return context.mergeInfo != null || context.flushInfo != null
                 ? new OutputStreamIndexOutput(
                     name, name, new TrickleFile(folder.resolve(name)), WRITE_BUFFER_BYTES)
                 : super.createOutput(name, context);
@@ -63,6 +63,7 @@ final class IndexFiles {
     TieredMergePolicy policy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MIB);
     policy.setSegmentsPerTier(SEGMENTS_A_TIER).setMaxMergeAtOnce(SEGMENTS_A_TIER);
     policy.setDeletesPctAllowed(DELETED_PERCENT);
+    policy.setNoCFSRatio(1);
     policy.setMaxCFSSegmentSizeMB(SMALL_SEGMENT_MIB);
     return policy;
   }

@@ -1,70 +1,57 @@
 package dev.cenotaph.engines.search;
 
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowImpactsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.BytesRefComparator;
-import org.apache.lucene.util.StringSorter;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A buffered field sorted by term, in two passes over its tokens. It offers only what Lucene needs
- * to write a segment: every term and its postings, in order.
- */
+/** Some terms of a buffered field with their postings, made in two passes over its tokens. */
 final class InvertedField extends Terms {
-  private final FieldBuffer field;
-  private final boolean positions;
-  private final int[] sortedTerms;
+  private final SortedTerms terms;
+  private final Totals totals;
 
-  /** Where each term's occurrences end, which is where those of the next term number start. */
+  /** Where each term's occurrences end, which is where those of the next start. */
   private final int[] ends;
 
   /** A document above a position. */
   private final long[] occurrences;
 
-  InvertedField(FieldBuffer field, boolean positions) {
-    this.field = field;
-    this.positions = positions;
-    sortedTerms = sortTerms(field);
-    occurrences = new long[field.firstToken(field.documents())];
-    ends = new int[sortedTerms.length + 1];
-    for (int token = 0; token < occurrences.length; token++) {
-      ends[field.termOf(token) + 1]++;
-    }
-    for (int term = 1; term < ends.length; term++) {
-      ends[term] += ends[term - 1];
-    }
-    for (int doc = 0; doc < field.documents(); doc++) {
-      int first = field.firstToken(doc);
-      for (int token = first; token < field.firstToken(doc + 1); token++) {
-        occurrences[ends[field.termOf(token)]++] = (long) doc << Integer.SIZE | (token - first);
-      }
+  /** Terms by rank. */
+  record SortedTerms(int size, Lookup lookup) {
+    interface Lookup {
+      /** May fill and return the spare. */
+      BytesRef get(int rank, BytesRef spare);
     }
   }
 
-  /** The hash's own sort would end its use for look-ups. */
-  private static int[] sortTerms(FieldBuffer field) {
-    int[] order = IntStream.range(0, field.terms.size()).toArray();
-    new StringSorter(BytesRefComparator.NATURAL) {
-      @Override
-      protected void get(BytesRefBuilder builder, BytesRef result, int i) {
-        field.terms.get(order[i], result);
-      }
+  /** The size of the whole field, for ranking. */
+  record Totals(int documents, long tokens, boolean positions) {}
 
-      @Override
-      protected void swap(int i, int j) {
-        int term = order[i];
-        order[i] = order[j];
-        order[j] = term;
-      }
-    }.sort(0, order.length);
-    return order;
+  interface Sink {
+    void accept(int rank, int doc, int position);
+  }
+
+  /**
+   * @param tokens gives a sink the same occurrences each time, by document and then by position
+   */
+  InvertedField(SortedTerms terms, Totals totals, Consumer<Sink> tokens) {
+    this.terms = terms;
+    this.totals = totals;
+    int[] next = new int[terms.size() + 1];
+    tokens.accept((rank, doc, position) -> next[rank + 1]++);
+    Arrays.setAll(next, rank -> rank == 0 ? 0 : next[rank] + next[rank - 1]);
+    long[] all = new long[next[terms.size()]];
+    tokens.accept(
+        (rank, doc, position) -> all[next[rank]++] = (long) doc << Integer.SIZE | position);
+    ends = next;
+    occurrences = all;
   }
 
   @Override
@@ -74,32 +61,33 @@ final class InvertedField extends Terms {
 
   @Override
   public long size() {
-    return sortedTerms.length;
+    return terms.size();
   }
 
   @Override
   public long getSumTotalTermFreq() {
-    throw new UnsupportedOperationException();
+    // Lucene expects a token in every document that is counted.
+    return Math.max(totals.tokens(), totals.documents());
   }
 
   @Override
   public long getSumDocFreq() {
-    throw new UnsupportedOperationException();
+    return getSumTotalTermFreq();
   }
 
   @Override
   public int getDocCount() {
-    throw new UnsupportedOperationException();
+    return totals.documents();
   }
 
   @Override
   public boolean hasFreqs() {
-    return positions;
+    return totals.positions();
   }
 
   @Override
   public boolean hasPositions() {
-    return positions;
+    return totals.positions();
   }
 
   @Override
@@ -113,12 +101,17 @@ final class InvertedField extends Terms {
   }
 
   private final class InOrder extends BaseTermsEnum {
-    private final BytesRef term = new BytesRef();
+    private final BytesRef spare = new BytesRef();
+    private BytesRef term = spare;
     private int rank = -1;
 
     @Override
     public @Nullable BytesRef next() {
-      return ++rank < sortedTerms.length ? field.terms.get(sortedTerms[rank], term) : null;
+      if (rank + 1 >= terms.size()) {
+        return null;
+      }
+      seekExact(rank + 1L);
+      return term;
     }
 
     @Override
@@ -127,43 +120,65 @@ final class InvertedField extends Terms {
     }
 
     @Override
-    public PostingsEnum postings(PostingsEnum reuse, int flags) {
-      int number = sortedTerms[rank];
-      return new Postings(number == 0 ? 0 : ends[number - 1], ends[number]);
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+      return postings();
     }
 
     @Override
     public SeekStatus seekCeil(BytesRef text) {
-      throw new UnsupportedOperationException();
+      int low = 0;
+      for (int high = terms.size(); low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (terms.lookup().get(middle, spare).compareTo(text) < 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      if (low == terms.size()) {
+        return SeekStatus.END;
+      }
+      seekExact(low);
+      return term.equals(text) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
     }
 
     @Override
     public void seekExact(long ord) {
-      throw new UnsupportedOperationException();
+      rank = (int) ord;
+      term = terms.lookup().get(rank, spare);
     }
 
     @Override
     public long ord() {
-      throw new UnsupportedOperationException();
+      return rank;
     }
 
     @Override
     public int docFreq() {
-      throw new UnsupportedOperationException();
+      int documents = 0;
+      for (Postings docs = postings(); docs.nextDoc() != PostingsEnum.NO_MORE_DOCS; ) {
+        documents++;
+      }
+      return documents;
     }
 
     @Override
     public long totalTermFreq() {
-      throw new UnsupportedOperationException();
+      return postings().cost();
     }
 
     @Override
     public ImpactsEnum impacts(int flags) {
-      throw new UnsupportedOperationException();
+      return new SlowImpactsEnum(postings());
+    }
+
+    private Postings postings() {
+      return new Postings(rank == 0 ? 0 : ends[rank - 1], ends[rank]);
     }
   }
 
   private final class Postings extends PostingsEnum {
+    private final int start;
     private final int end;
     private int nextDocAt;
     private int at;
@@ -171,6 +186,7 @@ final class InvertedField extends Terms {
     private int frequency;
 
     Postings(int start, int end) {
+      this.start = start;
       this.end = end;
       nextDocAt = start;
     }
@@ -212,7 +228,7 @@ final class InvertedField extends Terms {
 
     @Override
     public long cost() {
-      return (long) end - at;
+      return (long) end - start;
     }
 
     @Override

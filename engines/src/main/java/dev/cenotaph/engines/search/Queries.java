@@ -2,7 +2,6 @@ package dev.cenotaph.engines.search;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.QueryTimeoutImpl;
 import org.apache.lucene.index.ReaderUtil;
@@ -38,6 +38,11 @@ final class Queries {
   private static final int SYNTAX =
       ~(SimpleQueryParser.FUZZY_OPERATOR | SimpleQueryParser.NEAR_OPERATOR);
 
+  /** Says whether a document that matches may be among the answers. */
+  interface Judge {
+    boolean shows(LeafReader segment, Documents.Source source);
+  }
+
   private Queries() {}
 
   static Query parse(String text, Analyzer analyzer) {
@@ -53,7 +58,7 @@ final class Queries {
     return query;
   }
 
-  static List<Documents.Source> best(IndexReader reader, Query query, int limit, ReadFilter filter)
+  static List<Documents.Source> best(IndexReader reader, Query query, int limit, Judge filter)
       throws IOException {
     IndexSearcher searcher = new IndexSearcher(reader);
     // Lucene's cache is static, and would keep the words of queries.
@@ -72,9 +77,9 @@ final class Queries {
   /** Drops hidden rows before ranking, so that they take no place among the best. */
   private static final class Shown implements CollectorManager<Collector, TopDocs> {
     private final TopScoreDocCollector best;
-    private final ReadFilter filter;
+    private final Judge filter;
 
-    Shown(int limit, ReadFilter filter) {
+    Shown(int limit, Judge filter) {
       best = new TopScoreDocCollectorManager(limit, limit).newCollector();
       this.filter = filter;
     }
@@ -89,8 +94,7 @@ final class Queries {
           return new FilterLeafCollector(super.getLeafCollector(leaf)) {
             @Override
             public void collect(int doc) throws IOException {
-              Documents.Source source = sources.of(doc);
-              if (filter.shows(source.subject(), source.generation())) {
+              if (filter.shows(leaf.reader(), sources.of(doc))) {
                 super.collect(doc);
               }
             }

@@ -11,7 +11,6 @@ import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.SlowCodecReaderWrapper;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.util.FixedBitSet;
 
 /** Turns buffers into Lucene segments, in memory, where nothing can read them yet. */
 final class SegmentBuilder {
@@ -26,18 +25,23 @@ final class SegmentBuilder {
     model = DirectoryReader.open(memory).leaves().get(0).reader();
   }
 
-  Directory build(Buffer buffer, FixedBitSet live) throws IOException {
+  BufferReader reader(BufferReader.Contents contents) {
+    return new BufferReader(model, contents);
+  }
+
+  Directory build(BufferReader.Contents contents) throws IOException {
     Directory memory = new ByteBuffersDirectory();
     try (IndexWriter writer = writer(memory)) {
-      writer.addIndexes(SlowCodecReaderWrapper.wrap(new BufferReader(model, buffer, live)));
+      writer.addIndexes(SlowCodecReaderWrapper.wrap(reader(contents)));
     }
     return memory;
   }
 
   private static IndexWriter writer(Directory memory) throws IOException {
-    IndexWriterConfig config =
-        new IndexWriterConfig().setMergeScheduler(new SerialMergeScheduler());
-    config.getMergePolicy().setNoCFSRatio(1);
-    return new IndexWriter(memory, config);
+    return new IndexWriter(
+        memory,
+        new IndexWriterConfig()
+            .setMergeScheduler(new SerialMergeScheduler())
+            .setMergePolicy(IndexFiles.mergePolicy()));
   }
 }

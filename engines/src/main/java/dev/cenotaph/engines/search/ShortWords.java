@@ -3,6 +3,7 @@ package dev.cenotaph.engines.search;
 import com.google.common.primitives.Longs;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -38,12 +39,8 @@ final class ShortWords {
       field.add(word);
       return;
     }
-    long packed = 0;
-    for (int i = 0; i < word.length; i++) {
-      packed = packed << Byte.SIZE | Byte.toUnsignedInt(word.bytes[word.offset + i]);
-    }
     pending = ArrayUtil.grow(pending, pendingEnd + 2);
-    pending[pendingEnd++] = packed;
+    pending[pendingEnd++] = pack(word);
     pending[pendingEnd++] = field.reserveToken();
   }
 
@@ -59,6 +56,18 @@ final class ShortWords {
     }
     pendingEnd = 0;
     field.endDocument();
+  }
+
+  private static long pack(BytesRef word) {
+    if (word.offset + Long.BYTES <= word.bytes.length) {
+      long eight = (long) BitUtil.VH_LE_LONG.get(word.bytes, word.offset);
+      return Long.reverseBytes(eight) >>> (Byte.SIZE * (Long.BYTES - word.length));
+    }
+    long packed = 0;
+    for (int i = 0; i < word.length; i++) {
+      packed = packed << Byte.SIZE | Byte.toUnsignedInt(word.bytes[word.offset + i]);
+    }
+    return packed;
   }
 
   private int numberOf(long word) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.search;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
@@ -16,26 +17,33 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefHash;
-import org.apache.lucene.util.FixedBitSet;
 
 /**
  * The words of every row. A document moves from the open buffer to the sealed one, which a thread
  * makes into a segment, and from there into the index. Removals and counts visit all three in that
- * order, so none slips past. A query or a commit first waits for the buffers to be indexed. A
+ * order, so none slips past. A query searches all three, and a commit waits for the buffers. A
  * failure on the thread halts the process.
  */
 final class TextIndex implements Closeable {
+  /** After so many passes over the open buffer, queries have cost what indexing it would. */
+  private static final int SCANS_WORTH_A_SEGMENT = 100;
+
+  private static final int REPLACED_AT_ONCE = 1 << 16;
+
   private final Analyzer analyzer = new StandardAnalyzer();
   private final Words words = new Words(analyzer);
   private final SegmentBuilder builder = new SegmentBuilder();
@@ -47,6 +55,7 @@ final class TextIndex implements Closeable {
   private Buffer sealed = new Buffer();
   private CompletableFuture<Void> openIndexed = new CompletableFuture<>();
   private CompletableFuture<Void> sealedIndexed = CompletableFuture.completedFuture(null);
+  private long openTokensScanned;
   private boolean requested;
   private boolean closed;
 
@@ -98,12 +107,26 @@ final class TextIndex implements Closeable {
   /** The rows that match best, among those that the filter shows. */
   List<Documents.Source> search(String text, int limit, ReadFilter filter) throws IOException {
     Query query = Queries.parse(text, analyzer);
-    catchUp();
-    DirectoryReader reader = index.acquire();
+    List<BufferSearch> buffered;
+    DirectoryReader indexed;
+    // The index's lock keeps the sealed buffer from entering it between the two steps.
+    synchronized (index) {
+      buffered = searchBuffers(query);
+      indexed = index.acquire();
+    }
     try {
-      return Queries.best(reader, query, limit, filter);
+      List<IndexReader> parts = new ArrayList<>(List.of(indexed));
+      buffered.forEach(buffer -> parts.add(builder.reader(buffer.invert())));
+      try (IndexReader all = new MultiReader(parts.toArray(IndexReader[]::new), false)) {
+        return Queries.best(
+            all,
+            query,
+            limit,
+            (segment, row) ->
+                filter.shows(row.subject(), row.generation()) && isNewest(segment, row, buffered));
+      }
     } finally {
-      reader.decRef();
+      indexed.decRef();
     }
   }
 
@@ -139,6 +162,31 @@ final class TextIndex implements Closeable {
     try (analyzer) {
       index.close();
     }
+  }
+
+  /** The newer buffer comes first. */
+  private synchronized List<BufferSearch> searchBuffers(Query query) {
+    openTokensScanned += open.text.tokenCount();
+    if (openTokensScanned > (long) SCANS_WORTH_A_SEGMENT * open.text.tokenCount()) {
+      var unused = requestIndexing();
+    }
+    return Stream.of(open, sealed)
+        .filter(buffer -> buffer.size() > 0)
+        .map(buffer -> new BufferSearch(buffer, query))
+        .toList();
+  }
+
+  /** A document that has been overwritten stays live until its successor enters the index. */
+  private synchronized boolean isNewest(
+      LeafReader segment, Documents.Source row, List<BufferSearch> buffered) {
+    BytesRef id = Documents.id(row.subject(), row.key());
+    for (BufferSearch search : buffered) {
+      OptionalLong newest = search.buffer().newestOffset(id);
+      if (newest.isPresent()) {
+        return segment instanceof BufferReader && newest.getAsLong() == row.offset();
+      }
+    }
+    return true;
   }
 
   private synchronized void add(Iterable<Change.Put> puts) throws IOException {
@@ -188,21 +236,25 @@ final class TextIndex implements Closeable {
 
   private void indexOpenBuffer() throws IOException {
     Buffer buffer;
-    FixedBitSet live;
+    Buffer.View view;
     CompletableFuture<Void> indexed;
     synchronized (this) {
       buffer = open;
-      live = buffer.copyOfLive();
+      view = buffer.view();
       indexed = openIndexed;
       sealed = buffer;
       sealedIndexed = indexed;
       open = new Buffer();
       openIndexed = new CompletableFuture<>();
+      openTokensScanned = 0;
       requested = false;
       notifyAll();
     }
-    try (Directory segment = builder.build(buffer, live)) {
-      index.remove(replacedBy(buffer));
+    Inversion inversion = new Inversion(view, buffer.text.terms);
+    try (Directory segment = builder.build(inversion.contents())) {
+      for (List<Selection> some : Iterables.partition(inversion.rows(), REPLACED_AT_ONCE)) {
+        index.remove(some);
+      }
       synchronized (index) {
         index.add(segment, retireSealed());
       }
@@ -216,12 +268,5 @@ final class TextIndex implements Closeable {
     late.clear();
     sealed = new Buffer();
     return removed;
-  }
-
-  private static List<Selection> replacedBy(Buffer buffer) {
-    BytesRefHash ids = buffer.ids.field.terms;
-    return IntStream.range(0, ids.size())
-        .mapToObj(id -> Selection.row(ids.get(id, new BytesRef())))
-        .toList();
   }
 }

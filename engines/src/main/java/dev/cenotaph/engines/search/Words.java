@@ -47,7 +47,7 @@ final class Words {
   /** Returns how many bounds it found, or -1 if the value needs the full rules. */
   private int findPlainWords(ByteString value) {
     int size = value.size();
-    text = ArrayUtil.growNoCopy(text, size + 1);
+    text = ArrayUtil.growNoCopy(text, size + Long.BYTES);
     value.copyTo(text, 0);
     text[size] = ' ';
     int found = 0;

@@ -3,12 +3,15 @@ package dev.cenotaph.engines.search;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.engines.Change;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -41,6 +44,49 @@ class TextIndexTest {
     try (Directory directory = FSDirectory.open(folder);
         CheckIndex check = new CheckIndex(directory)) {
       assertThat(check.checkIndex().clean).isTrue();
+    }
+  }
+
+  @Test
+  void queriesFindTheSameRowsWhereverTheirDocumentsAre() throws IOException {
+    List<String> words = List.of("tax", "taxes", "due", "paid", "zürich", "unmistakable");
+    List<String> queries =
+        List.of(
+            "tax", "tax*", "z*", "due -paid", "-due", "\"tax due\"", "unmistakable | paid", "no");
+    Random random = new Random(1);
+    try (TextIndex mixed = new TextIndex(folder.resolve("mixed"));
+        TextIndex indexed = new TextIndex(folder.resolve("indexed"))) {
+      for (int round = 0, offset = 0; round < 12; round++) {
+        List<Change> changes = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+          String subject = "s" + random.nextInt(12);
+          String key = "k" + random.nextInt(5);
+          String text =
+              random
+                  .ints(random.nextInt(5), 0, words.size())
+                  .mapToObj(words::get)
+                  .collect(joining(" "));
+          changes.add(
+              random.nextInt(10) == 0
+                  ? new Change.Delete(++offset, subject, 1, key)
+                  : put(++offset, subject, 1, key, text));
+        }
+        for (TextIndex index : List.of(mixed, indexed)) {
+          index.apply(changes);
+          index.sweep(everyRowOf("s" + round));
+        }
+        indexed.catchUp();
+
+        for (String query : queries) {
+          assertThat(mixed.search(query, 100, SHOW_ALL))
+              .as("%s in round %s", query, round)
+              .containsExactlyInAnyOrderElementsOf(indexed.search(query, 100, SHOW_ALL));
+        }
+        if (round % 3 == 2) {
+          mixed.catchUp();
+        }
+      }
+      assertThat(indexed.search("tax*", 100, SHOW_ALL)).hasSizeGreaterThan(10);
     }
   }
 

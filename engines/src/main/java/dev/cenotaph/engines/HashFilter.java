@@ -1,34 +1,34 @@
-package dev.cenotaph.engines.appendlog;
+package dev.cenotaph.engines;
 
 import java.nio.LongBuffer;
 
 /**
- * A Bloom filter over a mapped buffer, which Guava's cannot be. All of a hash's bits lie in one
- * block of four words, so a probe costs one cache miss.
+ * A Bloom filter over a buffer that may be mapped, which Guava's cannot be. All of a hash's bits
+ * lie in one block of four words, so a probe costs one cache miss.
  */
-final class SubjectFilter {
-  private static final int BITS_PER_SUBJECT = 20;
+public final class HashFilter {
+  private static final int BITS_PER_HASH = 20;
   private static final int BLOCK_WORDS = 4;
   private static final long ODD_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final LongBuffer words;
 
-  SubjectFilter(LongBuffer words) {
+  public HashFilter(LongBuffer words) {
     this.words = words;
   }
 
-  static int wordsFor(int subjects) {
-    return BLOCK_WORDS * (1 + subjects * BITS_PER_SUBJECT / (BLOCK_WORDS * Long.SIZE));
+  public static int wordsFor(long hashes) {
+    return BLOCK_WORDS * (int) (1 + hashes * BITS_PER_HASH / (BLOCK_WORDS * Long.SIZE));
   }
 
-  void add(long hash) {
+  public void add(long hash) {
     int block = block(hash);
     for (int i = 0; i < BLOCK_WORDS; i++) {
       words.put(block + i, words.get(block + i) | bits(hash, i));
     }
   }
 
-  boolean mayHold(long hash) {
+  public boolean mayHold(long hash) {
     int block = block(hash);
     long missing = 0;
     for (int i = 0; i < BLOCK_WORDS; i++) {
@@ -38,7 +38,7 @@ final class SubjectFilter {
   }
 
   /** Spreads hashes evenly over the numbers below a count. */
-  static int spread(long hash, int count) {
+  public static int spread(long hash, int count) {
     return (int) (((hash >>> Integer.SIZE) * count) >>> Integer.SIZE);
   }
 
