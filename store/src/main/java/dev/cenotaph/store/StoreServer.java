@@ -6,6 +6,7 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.rpc.FenceCopyService;
+import dev.cenotaph.participant.rpc.RelayService;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.store.actions.ActionShipper;
 import dev.cenotaph.store.api.StoreApi;
@@ -52,6 +53,7 @@ public final class StoreServer {
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
       services.add(new FenceCopyService(node.config().cluster(), node.grants(), newest::get));
+      services.add(new RelayService(newest::get));
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =
