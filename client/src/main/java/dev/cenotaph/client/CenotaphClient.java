@@ -21,7 +21,7 @@ import java.util.function.Function;
  */
 public final class CenotaphClient implements AutoCloseable {
   private final ClusterMap cluster;
-  private final Function<String, ManagedChannel> dial;
+  private final Function<NodeSpec, ManagedChannel> dial;
   private final ClientOptions options;
   private final Ticker ticker;
   private final AuthorityClient authority;
@@ -37,12 +37,12 @@ public final class CenotaphClient implements AutoCloseable {
   }
 
   public CenotaphClient(ClusterFile cluster, String token, ClientOptions options) {
-    this(cluster.map(), address -> Channels.client(address, token, cluster.caPem()), options);
+    this(cluster.map(), node -> Channels.client(node, token, cluster.caPem()), options);
   }
 
-  /** A client whose channels come from {@code dial}, given a node's address. It closes them. */
+  /** A client whose channels come from {@code dial}, given a node. It closes them. */
   public CenotaphClient(
-      ClusterMap cluster, Function<String, ManagedChannel> dial, ClientOptions options) {
+      ClusterMap cluster, Function<NodeSpec, ManagedChannel> dial, ClientOptions options) {
     this.cluster = cluster;
     this.dial = dial;
     this.options = options;
@@ -87,6 +87,6 @@ public final class CenotaphClient implements AutoCloseable {
   }
 
   private Connection connect(NodeSpec node) {
-    return new Connection(node.name(), dial.apply(node.rpc()), ticker);
+    return new Connection(node.name(), dial.apply(node), ticker);
   }
 }

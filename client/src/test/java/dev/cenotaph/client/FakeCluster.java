@@ -14,6 +14,8 @@ import dev.cenotaph.protocol.rpc.Servers;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,20 +70,26 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private void add(String store, int shard, BindableService service) throws IOException {
-    nodes.add(spec(store, shard, serve(spec(store, shard, 0), service)));
+    List<? extends SocketAddress> at = serve(spec(store, shard, 0, 0), service).getListenSockets();
+    nodes.add(spec(store, shard, port(at.get(0)), port(at.get(1))));
   }
 
-  private int serve(NodeSpec node, BindableService service) throws IOException {
+  private Server serve(NodeSpec node, BindableService service) throws IOException {
     ClusterMap alone = new ClusterMap("test", stores, List.of(node));
     List<Grant> grants = List.of(Grant.of("app", Role.WRITER, TOKEN));
     NodeConfig config =
         new NodeConfig(NodeConfig.FORMAT, node.name(), alone, "127.0.0.1", "", grants, null, null);
     servers.put(node.name(), Servers.start(config, new Grants(grants), List.of(service)));
-    return servers.get(node.name()).getPort();
+    return servers.get(node.name());
   }
 
-  private static NodeSpec spec(String store, int shard, int port) {
+  private static int port(SocketAddress address) {
+    return ((InetSocketAddress) address).getPort();
+  }
+
+  private static NodeSpec spec(String store, int shard, int port, int frames) {
     String name = (store == null ? "authority" : store) + "-" + shard;
-    return new NodeSpec(name, store, shard, "", "127.0.0.1:" + port, List.of(), "", "");
+    return new NodeSpec(
+        name, store, shard, "", "127.0.0.1:" + port, "127.0.0.1:" + frames, List.of(), "", "");
   }
 }

@@ -25,7 +25,8 @@ record Place(String name, @Nullable String store, int shard) {
         shard,
         httpScheme + "://" + address(httpHost, port),
         address(host, port + 1),
-        store == null ? List.of(address(host, port + 2), address(host, port + 3)) : List.of(),
+        address(host, port + 2),
+        store == null ? List.of(address(host, port + 3), address(host, port + 4)) : List.of(),
         folder.data().toString(),
         folder.pidFile().toString());
   }

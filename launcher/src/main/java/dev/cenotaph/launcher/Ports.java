@@ -15,11 +15,11 @@ public final class Ports {
   static final String LOOPBACK = "127.0.0.1";
   static final int HIGHEST = 65_535;
 
-  /** HTTP and gRPC. */
-  static final int PER_STORE_NODE = 2;
+  /** HTTP, gRPC and frames. */
+  static final int PER_STORE_NODE = 3;
 
-  /** Those two, and one for each Raft group. */
-  static final int PER_AUTHORITY_NODE = 4;
+  /** Those three, and one for each Raft group. */
+  static final int PER_AUTHORITY_NODE = 5;
 
   // Below Linux's ephemeral range, where an outgoing connection could take a stopped node's port.
   private static final int SEARCH_FROM = 10_000;

@@ -55,7 +55,7 @@ class DeploymentTest {
 
   @ParameterizedTest
   @CsvSource({
-    "a.example, ledger-1, a.example, https://a.example:7406",
+    "a.example, ledger-1, a.example, https://a.example:7408",
     "192.0.2.1, authority-1, 192.0.2.1, https://192.0.2.1:7400",
     "2001:db8::1, authority-2, 2001:db8:0:0:0:0:0:1, https://[2001:db8::1]:7400"
   })
@@ -84,7 +84,7 @@ class DeploymentTest {
 
     ClusterFile after = Layout.readClusterFile(dir);
     assertThat(after.nodes()).containsAll(before.nodes());
-    assertThat(after.map().node("first-0").http()).isEqualTo("https://a.example:7408");
+    assertThat(after.map().node("first-0").http()).isEqualTo("https://a.example:7411");
     assertThat(after)
         .usingRecursiveComparison()
         .ignoringFields("nodes", "stores")

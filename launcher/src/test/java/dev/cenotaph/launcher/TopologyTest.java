@@ -24,7 +24,7 @@ class TopologyTest {
   void anEmptyFileIsTheStandardCluster() throws IOException {
     assertThat(read("{}")).isEqualTo(Topology.standard());
     assertThat(Topology.standard().stores()).hasSize(14);
-    assertThat(Ports.needed(Topology.standard())).isEqualTo(40);
+    assertThat(Ports.needed(Topology.standard())).isEqualTo(57);
   }
 
   @Test

@@ -50,7 +50,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
             .map(
                 node ->
                     new Member(
-                        Channels.peer(config, node.rpc(), thread),
+                        Channels.peer(config, node, thread),
                         meters.timer("cenotaph.barrier.round.trip", "member", node.name())))
             .toList();
   }

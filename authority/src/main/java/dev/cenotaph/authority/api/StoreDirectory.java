@@ -38,7 +38,9 @@ final class StoreDirectory implements AutoCloseable {
     return clients
         .computeIfAbsent(
             mapOf(store).orElse(config.cluster()),
-            map -> new CenotaphClient(map, at -> Channels.peer(config, at), ClientOptions.DEFAULT))
+            map ->
+                new CenotaphClient(
+                    map, at -> Channels.peer(config, at.rpc()), ClientOptions.DEFAULT))
         .store(store);
   }
 

@@ -93,6 +93,9 @@ public final class Relay implements Closeable {
     for (NodeSpec to : nodes) {
       List<String> addresses = new ArrayList<>(to.raft());
       addresses.add(to.rpc());
+      if (to.frames() != null) {
+        addresses.add(to.frames());
+      }
       for (String address : addresses) {
         int port = HostAndPort.fromString(address).getPort();
         AsynchronousServerSocketChannel listener = AsynchronousServerSocketChannel.open(group);

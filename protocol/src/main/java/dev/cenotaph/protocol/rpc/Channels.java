@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Tls;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
@@ -13,6 +14,8 @@ import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.MetadataUtils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -33,7 +36,7 @@ public final class Channels {
   /**
    * TCP doubles its wait after each lost attempt, so starting afresh finds a healed peer sooner.
    */
-  private static final int CONNECT_TIMEOUT_MS = 3000;
+  static final int CONNECT_TIMEOUT_MS = 3000;
 
   private Channels() {}
 
@@ -47,9 +50,48 @@ public final class Channels {
     return open(from, address).build();
   }
 
-  /** The same, on a thread of the caller's. */
-  public static ManagedChannel peer(NodeConfig from, String address, NetworkThread thread) {
-    return thread.carry(open(from, address)).build();
+  /** Like {@link #client(String, String, String)}, but over frames if the node has that port. */
+  public static ManagedChannel client(NodeSpec to, String token, @Nullable String caPem) {
+    ManagedChannel grpc = client(to.rpc(), token, caPem);
+    return to.frames() == null
+        ? grpc
+        : new FrameChannel(
+            grpc, NetworkThread.shared().next(), target(to.frames(), token, caPem, null));
+  }
+
+  /** From one node to another, over frames if that has the port, on a thread of the caller's. */
+  public static ManagedChannel peer(NodeConfig from, NodeSpec to, NetworkThread thread) {
+    ManagedChannel grpc = thread.carry(open(from, to.rpc())).build();
+    Tls tls = from.tls();
+    String caPem = tls == null ? null : tls.caPem();
+    return to.frames() == null
+        ? grpc
+        : new FrameChannel(grpc, thread.loop(), target(to.frames(), from.token(), caPem, tls));
+  }
+
+  private static CallerLink.Target target(
+      String address, String token, @Nullable String caPem, @Nullable Tls own) {
+    return new CallerLink.Target(
+        HostAndPort.fromString(address), bearer(token), caPem == null ? null : context(caPem, own));
+  }
+
+  private static SslContext context(String caPem, @Nullable Tls own) {
+    SslContextBuilder tls =
+        SslContextBuilder.forClient()
+            .trustManager(pem(caPem))
+            .endpointIdentificationAlgorithm("HTTPS");
+    if (own != null) {
+      tls.keyManager(pem(own.certificatePem()), pem(own.keyPem()));
+    }
+    try {
+      return tls.build();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Cannot read the TLS material", e);
+    }
+  }
+
+  private static String bearer(String token) {
+    return "Bearer " + token;
   }
 
   private static NettyChannelBuilder open(NodeConfig from, String address) {
@@ -61,7 +103,7 @@ public final class Channels {
       String address, String token, @Nullable String caPem, @Nullable Tls own) {
     HostAndPort target = HostAndPort.fromString(address);
     Metadata headers = new Metadata();
-    headers.put(Callers.AUTHORIZATION, "Bearer " + token);
+    headers.put(Callers.AUTHORIZATION, bearer(token));
     return NettyChannelBuilder.forAddress(
             target.getHost(), target.getPort(), credentials(caPem, own))
         .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))

@@ -9,15 +9,19 @@ import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
+import io.grpc.ServerInterceptors;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a node's gRPC server. Handlers run on the network threads, and must not block. */
+/** Serves a node's gRPC and frames ports. Handlers run on network threads, and must not block. */
 public final class Servers {
   private static final int CALLS_PER_CONNECTION = 4096;
 
@@ -26,24 +30,49 @@ public final class Servers {
   public static Server start(NodeConfig config, Grants grants, List<BindableService> services)
       throws IOException {
     grants.awaitCurrent();
-    int port = HostAndPort.fromString(config.self().rpc()).getPort();
-    NettyServerBuilder server =
-        NettyServerBuilder.forAddress(
-                new InetSocketAddress(config.bind(), port), credentials(config.tls()))
+    InetSocketAddress rpc = local(config, config.self().rpc());
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(rpc, credentials(config.tls()))
             .directExecutor()
-            .intercept(new StatusErrors())
-            .intercept(new Callers(grants))
             .flowControlWindow(Channels.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
             .permitKeepAliveTime(Channels.KEEPALIVE_S / 2, TimeUnit.SECONDS);
-    services.forEach(server::addService);
+    for (BindableService service : services) {
+      // On the services rather than the server, so that the frames port has them too.
+      builder.addService(
+          ServerInterceptors.intercept(service, new StatusErrors(), new Callers(grants)));
+    }
+    Server grpc = listen(builder.build(), rpc);
+    if (config.self().frames() == null) {
+      return grpc;
+    }
+    InetSocketAddress frames = local(config, config.self().frames());
+    return listen(new FrameServer(grpc, frames, context(config.tls())), frames);
+  }
+
+  private static InetSocketAddress local(NodeConfig config, String advertised) {
+    return new InetSocketAddress(config.bind(), HostAndPort.fromString(advertised).getPort());
+  }
+
+  private static Server listen(Server server, InetSocketAddress at) throws IOException {
     try {
-      return server.build().start();
+      return server.start();
     } catch (IOException e) {
       throw new IOException(
-          "Cannot listen on " + config.bind() + ":" + port + "; is the port in use?", e);
+          "Cannot listen on " + at.getHostString() + ":" + at.getPort() + "; is the port in use?",
+          e);
     }
+  }
+
+  private static @Nullable SslContext context(@Nullable Tls tls) throws IOException {
+    return tls == null
+        ? null
+        : SslContextBuilder.forServer(
+                Channels.pem(tls.certificatePem()), Channels.pem(tls.keyPem()))
+            .trustManager(Channels.pem(tls.caPem()))
+            .clientAuth(ClientAuth.OPTIONAL)
+            .build();
   }
 
   private static ServerCredentials credentials(@Nullable Tls tls) throws IOException {

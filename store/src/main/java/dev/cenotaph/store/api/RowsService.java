@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.AckReply;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CountEachReply;
@@ -40,23 +41,20 @@ final class RowsService extends RowsGrpc.RowsImplBase {
 
   private final Store store;
   private final Requests requests;
-  private final Executor replies;
   private final Executor files;
   private final AtomicInteger writeStreams = new AtomicInteger();
   private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
-  /** {@code replies} must run one task at a time. */
-  RowsService(Store store, Requests requests, Executor replies, Executor files) {
+  RowsService(Store store, Requests requests, Executor files) {
     this.store = store;
     this.requests = requests;
-    this.replies = replies;
     this.files = files;
   }
 
   @Override
   public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> client) {
     Callers.require(Role.WRITER);
-    return new WriteCall(requests, call(client), replies, writeStreams);
+    return new WriteCall(requests, call(client), NetworkThread.current(), writeStreams);
   }
 
   @Override

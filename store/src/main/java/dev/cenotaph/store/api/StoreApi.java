@@ -18,7 +18,6 @@ public final class StoreApi implements AutoCloseable {
   private final Store store;
   private final Requests requests;
   private final ActionAudit actions;
-  private final ExecutorService replies = threads("replies", 1);
   private final ExecutorService files = threads("transfers-%d", FILE_THREADS);
 
   public StoreApi(Store store, Node node, ActionAudit actions) {
@@ -28,7 +27,7 @@ public final class StoreApi implements AutoCloseable {
   }
 
   public BindableService service() {
-    return new RowsService(store, requests, replies, files);
+    return new RowsService(store, requests, files);
   }
 
   public void routes(Routes routes) {
@@ -37,7 +36,6 @@ public final class StoreApi implements AutoCloseable {
 
   @Override
   public void close() {
-    replies.shutdown();
     files.shutdown();
   }
 

@@ -1,0 +1,88 @@
+package dev.cenotaph.protocol.rpc;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A channel to a node's frames port. A call that finds no connection makes one, with no backoff.
+ *
+ * <p>A blocking call takes its replies at its caller's pace, which would hold up every other call
+ * on the connection. So those go to the node's gRPC port, and the channel's state is that port's.
+ */
+final class FrameChannel extends ManagedChannel {
+  private final ManagedChannel grpc;
+  private final EventLoop loop;
+  private final CallerLink.Target target;
+  private @Nullable CallerLink link;
+
+  FrameChannel(ManagedChannel grpc, EventLoop loop, CallerLink.Target target) {
+    this.grpc = grpc;
+    this.loop = loop;
+    this.target = target;
+  }
+
+  @Override
+  public synchronized <Q, R> ClientCall<Q, R> newCall(
+      MethodDescriptor<Q, R> method, CallOptions options) {
+    if (options.getExecutor() != null || grpc.isShutdown()) {
+      return grpc.newCall(method, options);
+    }
+    if (link == null || link.isClosed()) {
+      link = new CallerLink(loop, target);
+      link.connect();
+    }
+    return new CallerCall<>(link, method, options.getDeadline());
+  }
+
+  @Override
+  public ManagedChannel shutdown() {
+    return shutdownNow();
+  }
+
+  @Override
+  public ManagedChannel shutdownNow() {
+    grpc.shutdownNow();
+    synchronized (this) {
+      if (link != null) {
+        link.shutDown();
+      }
+    }
+    return this;
+  }
+
+  @Override
+  public boolean isShutdown() {
+    return grpc.isShutdown();
+  }
+
+  @Override
+  public boolean isTerminated() {
+    return grpc.isTerminated();
+  }
+
+  @Override
+  public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+    return grpc.awaitTermination(timeout, unit);
+  }
+
+  @Override
+  public ConnectivityState getState(boolean connect) {
+    return grpc.getState(connect);
+  }
+
+  @Override
+  public void resetConnectBackoff() {
+    grpc.resetConnectBackoff();
+  }
+
+  @Override
+  public String authority() {
+    return grpc.authority();
+  }
+}
