@@ -22,6 +22,7 @@ import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.console.ConsoleFiles;
 import dev.cenotaph.console.CsvRoutes;
@@ -53,7 +54,7 @@ public final class AuthorityServer implements AutoCloseable {
 
   private void open(Node node) throws IOException {
     NodeConfig config = node.config();
-    Path data = Path.of(config.self().dataDir());
+    Path data = Folders.dataOf(config);
     FenceMachine fences = own(new FenceMachine(data.resolve("state"), config.cluster().id()));
     AuditMachine refusals = own(new AuditMachine(data.resolve("audit")));
     Replication replication = own(new Replication(config, fences, refusals));

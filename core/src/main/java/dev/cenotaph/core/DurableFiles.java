@@ -1,7 +1,7 @@
 package dev.cenotaph.core;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,9 +12,12 @@ import java.util.Objects;
 public final class DurableFiles {
   private DurableFiles() {}
 
-  /** Syncs a file's contents, or a folder's list of names. */
+  /**
+   * Syncs a file's contents, or a folder's list of names. Libraries call back on threads that they
+   * have interrupted, where any other kind of channel would fail as if the disk had.
+   */
   public static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    try (var channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

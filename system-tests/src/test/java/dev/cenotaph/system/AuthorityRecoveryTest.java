@@ -15,6 +15,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -181,6 +182,10 @@ class AuthorityRecoveryTest {
     assertThat(cluster.awaitComplete(id).get("stores").has("notes")).isFalse();
     assertThat(cluster.look("/v1/erasures/" + id + "/certificate").expect(200).text("key_id"))
         .isNotEqualTo(replaced);
+    assertThat(mode(Path.of(backup))).isEqualTo("rw-------");
+    assertThat(AUTHORITY)
+        .allSatisfy(
+            node -> assertThat(mode(cluster.node(node).folder().data())).isEqualTo("rwx------"));
     run(0, "hold", "confirm");
     String later = cluster.erase("bo");
     soon()
@@ -318,6 +323,10 @@ class AuthorityRecoveryTest {
     List<String> confirmed = new ArrayList<>(List.of(arguments));
     confirmed.add("--yes");
     return Hosts.command(Map.of(), exitCode, dir, confirmed.toArray(String[]::new));
+  }
+
+  private static String mode(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
   }
 
   private static void has(JsonNode object, String field, String value) {

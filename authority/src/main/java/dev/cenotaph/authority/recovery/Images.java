@@ -22,7 +22,7 @@ final class Images implements Closeable {
 
   Images(NodeConfig config) throws IOException {
     this.config = config;
-    work = Path.of(config.self().dataDir(), "recovering").toAbsolutePath().normalize();
+    work = Folders.dataOf(config).resolve("recovering");
     Folders.empty(work);
   }
 

@@ -164,6 +164,7 @@ final class RaftDoor implements ServerInterceptor {
       }
       if (reply instanceof AppendEntriesReplyProto append) {
         logFolder.syncTerm(append.getTerm());
+        machine.awaitSynced(append.getMatchIndex());
       }
       super.sendMessage(reply);
     }

@@ -1,11 +1,13 @@
 package dev.cenotaph.authority.replication;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Presents a {@link Machine} to Ratis. If the machine or the log fails, the process halts. */
 final class RatisMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RatisMachine.class);
+  private static final Duration WHILE_SYNCING = Duration.ofMillis(1);
 
   private final Machine machine;
   private final Seat seat;
@@ -171,6 +174,17 @@ final class RatisMachine extends BaseStateMachine {
   public CompletableFuture<Void> flush(long logIndex) {
     orHalt("sync its log", logFolder::syncNewSegments);
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Blocks until the log is synced this far, or no longer reaches there. Ratis acknowledges at once
+   * an entry that it is sent again, even while the first copy still waits for the disk.
+   */
+  void awaitSynced(long index) {
+    RaftLog log = Io.call(() -> getServer().join().getDivision(getGroupId())).getRaftLog();
+    while (log.getFlushIndex() < index && log.getNextIndex() > index && !closing) {
+      Uninterruptibles.sleepUninterruptibly(WHILE_SYNCING);
+    }
   }
 
   @Override

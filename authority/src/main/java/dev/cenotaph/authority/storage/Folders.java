@@ -1,14 +1,24 @@
 package dev.cenotaph.authority.storage;
 
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Predicate;
 
 /** Moves a machine's files between its working folder and its snapshots. */
 public final class Folders {
   private Folders() {}
+
+  /** A node's data folder, which only its owner may enter: it holds the signing key in clear. */
+  public static Path dataOf(NodeConfig config) throws IOException {
+    Path data = Path.of(config.self().dataDir()).toAbsolutePath().normalize();
+    DurableFiles.createFolder(data);
+    return Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
+  }
 
   /** Leaves an empty folder, whatever was there. */
   public static void empty(Path folder) throws IOException {

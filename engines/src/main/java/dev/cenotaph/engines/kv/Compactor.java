@@ -35,6 +35,8 @@ final class Compactor extends AbstractEventListener {
     try (CompactRangeOptions options = new CompactRangeOptions()) {
       options.setExclusiveManualCompaction(false).setMaxSubcompactions(1);
       options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      // A compaction sees a later cancellation only if the flag was set, either way, at its start.
+      options.setCanceled(false);
       job = new Job(options, throttle);
       try {
         db.compactRange(table, null, null, options);

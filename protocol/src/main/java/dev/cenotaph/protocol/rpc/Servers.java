@@ -37,6 +37,8 @@ public final class Servers {
             .flowControlWindow(Channels.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
+            // By default a caller whose machine has died keeps its uploads and feeds for two hours.
+            .keepAliveTime(3L * Channels.KEEPALIVE_S, TimeUnit.SECONDS)
             .permitKeepAliveTime(Channels.KEEPALIVE_S / 2, TimeUnit.SECONDS);
     for (BindableService service : services) {
       // On the services rather than the server, so that the frames port has them too.

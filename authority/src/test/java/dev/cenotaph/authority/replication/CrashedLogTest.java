@@ -1,0 +1,83 @@
+package dev.cenotaph.authority.replication;
+
+import static com.google.common.io.Files.fileTraverser;
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.MoreCollectors;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members start on logs as a crash can leave them. */
+class CrashedLogTest {
+  private static final String LOG = "raft/fence/log";
+
+  @TempDir Path root;
+
+  @Test
+  void aHalfWrittenLastEntryIsDroppedAndFetchedAgain() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      cluster.commit(0, "torn in two");
+      cluster.read(1);
+      cluster.stop(1);
+      tear(cluster.disk(1), "in two");
+
+      ListMachine recovered = new ListMachine();
+      new StoppedGroup(cluster.backUp(1).resolve("raft"), Replication.FENCE).replay(recovered);
+      assertThat(recovered.commands()).containsOnly("first");
+
+      cluster.start(1);
+      assertThat(cluster.read(1)).containsExactly("first", "torn in two");
+    }
+  }
+
+  @Test
+  void aLogThatOutlivedAnInstalledSnapshotIsDropped() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      cluster.snapshots = new SnapshotInterval(5, 8 << 20);
+      cluster.startAll().commit(0, "first");
+      int leader = cluster.leader();
+      int member = (leader + 1) % 3;
+      cluster.read(member);
+      cluster.stop(member);
+      Path old = cluster.backUp(member);
+      cluster.start(member);
+      for (int i = 0; i < 20; i++) {
+        cluster.commit(leader, "c" + i);
+      }
+      cluster.read(member);
+      cluster.stop(member);
+      // The new snapshot is in place, and the log has yet to be purged.
+      MoreFiles.deleteRecursively(cluster.disk(member).resolve(LOG), ALLOW_INSECURE);
+      Files.move(old.resolve(LOG), cluster.disk(member).resolve(LOG));
+
+      cluster.start(member);
+      cluster.commit(leader, "last");
+
+      assertThat(cluster.read(member)).hasSize(22).isEqualTo(cluster.read(leader));
+    }
+  }
+
+  /** Leaves the zeros that Ratis writes ahead, from a text on. */
+  private static void tear(Path disk, String text) throws IOException {
+    Path open =
+        Streams.stream(fileTraverser().breadthFirst(disk.resolve(LOG).toFile()))
+            .filter(file -> file.getName().startsWith("log_inprogress"))
+            .map(File::toPath)
+            .collect(MoreCollectors.onlyElement());
+    byte[] bytes = Files.readAllBytes(open);
+    int written = Bytes.indexOf(bytes, text.getBytes(StandardCharsets.UTF_8));
+    Files.write(open, Arrays.copyOf(Arrays.copyOf(bytes, written), bytes.length + 4096));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.cenotaph.authority.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A leader that has reconnected sends an entry again, to a member whose disk is slow. */
+class RepeatedAppendTest {
+  private static final String LOG_WORKER = "SegmentedRaftLogWorker.runWorker";
+
+  private final BlockingQueue<AppendEntriesReplyProto> replies = new LinkedBlockingQueue<>();
+
+  @Test
+  void neitherCopyIsAcknowledgedBeforeTheSync(@TempDir Path root) throws Exception {
+    Seat seat =
+        new Seat(new Cluster(root, 3).config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
+    StartupGate gate = new StartupGate(seat.others());
+    gate.adopt(new StartupGate.Floor(0, LogPosition.NONE));
+    CompletableFuture<Boolean> disk = new CompletableFuture<>();
+    CodeInjectionForTesting.put(LOG_WORKER, (local, remote, arguments) -> disk.join());
+    ManagedChannel leader =
+        NettyChannelBuilder.forTarget(seat.address(seat.config().self())).usePlaintext().build();
+    try (RatisServer member = RatisServer.start(seat, new ListMachine(), gate, new Applied())) {
+      append(leader);
+      append(leader);
+      Cluster.await("the entry", () -> member.last().equals(new LogPosition(1, 0)));
+      assertThat(replies.poll(1, SECONDS)).isNull();
+
+      disk.complete(true);
+      assertThat(replies.take().getResult()).isEqualTo(AppendResult.SUCCESS);
+      assertThat(replies.take().getResult()).isEqualTo(AppendResult.SUCCESS);
+    } finally {
+      disk.complete(true);
+      CodeInjectionForTesting.remove(LOG_WORKER);
+      leader.shutdownNow();
+    }
+  }
+
+  private void append(ManagedChannel leader) {
+    RaftGroupId group = RaftGroupId.valueOf(UUID.nameUUIDFromBytes("test/fence".getBytes(UTF_8)));
+    AppendEntriesRequestProto.Builder request =
+        AppendEntriesRequestProto.newBuilder().setLeaderTerm(1).setLeaderCommit(-1);
+    request
+        .getServerRequestBuilder()
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group))
+        .setRequestorId(ByteString.copyFromUtf8("authority-1"))
+        .setReplyId(ByteString.copyFromUtf8("authority-0"));
+    request.addEntriesBuilder().setTerm(1).getMetadataEntryBuilder().setCommitIndex(0);
+    RaftServerProtocolServiceGrpc.newStub(leader)
+        .appendEntries(
+            new StreamObserver<>() {
+              @Override
+              public void onNext(AppendEntriesReplyProto reply) {
+                replies.add(reply);
+              }
+
+              @Override
+              public void onError(Throwable closed) {}
+
+              @Override
+              public void onCompleted() {}
+            })
+        .onNext(request.build());
+  }
+}
