@@ -41,6 +41,9 @@ final class ScriptedAuthority implements AuthorityLink {
   final List<Runnable> heldReplies = new ArrayList<>();
   boolean holdsReplies;
   boolean auditDown;
+  boolean hasRelay;
+  boolean relaySilent;
+  int barriersToMembers;
   Positions confirmed = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
   final List<Find> finds = new ArrayList<>();
@@ -77,18 +80,29 @@ final class ScriptedAuthority implements AuthorityLink {
   }
 
   @Override
+  public boolean hasRelay() {
+    return hasRelay;
+  }
+
+  @Override
   public void listen(ObjIntConsumer<BarrierReply> newListener) {
     listener = newListener;
   }
 
   @Override
   public void barrier(int member, BarrierRequest request) {
+    if (member == members()) {
+      relay(request);
+      return;
+    }
+    barriersToMembers++;
     reported = request.getPosition() - request.getLease().getUninstalled();
     long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());
     BarrierReply reply =
         BarrierReply.newBuilder()
             .setRound(request.getRound())
             .setStanding(standing(request.getFrom()))
+            .setRoster(incarnation)
             .setApplied(applied[member])
             .setDirectives(directives)
             .addAllFences(log.read(request.getPosition() + 1, through))
@@ -145,6 +159,20 @@ final class ScriptedAuthority implements AuthorityLink {
     }
     audited.addAll(batch.getRefusalsList());
     return completedFuture(RecordReply.getDefaultInstance());
+  }
+
+  private void relay(BarrierRequest request) {
+    if (!relaySilent) {
+      listener.accept(
+          BarrierReply.newBuilder()
+              .setRound(request.getRound())
+              .setRoster(incarnation)
+              .setApplied(log.position())
+              .addAllFences(log.read(request.getPosition() + 1, log.position()))
+              .setThrough(log.head())
+              .build(),
+          members());
+    }
   }
 
   private Standing standing(Incarnation from) {

@@ -3,6 +3,7 @@ package dev.cenotaph.bench.engine;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.engines.Change;
@@ -28,7 +29,7 @@ final class Changes {
     overwriteShare = workload.writes().overwriteShare();
     random = new SplittableRandom(workload.seed());
     subjects = new Population(workload.subjects(), 0, random).new Draw(random);
-    names = new Names(workload.subjects().ids(), random.nextInt());
+    names = new Names(workload.subjects().ids(), Slice.WHOLE, random.nextInt());
     values = new Values(workload.writes());
   }
 

@@ -19,7 +19,8 @@ final class ThreadTimes {
     Map<String, Long> byName = new TreeMap<>();
     long unaccounted = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     for (Path task : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
-      String name = CharMatcher.inRange('0', '9').removeFrom(Files.readString(task.resolve("comm")));
+      String name =
+          CharMatcher.inRange('0', '9').removeFrom(Files.readString(task.resolve("comm")));
       long nanos = Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]);
       byName.merge(name.strip(), nanos, Long::sum);
       unaccounted -= nanos;
