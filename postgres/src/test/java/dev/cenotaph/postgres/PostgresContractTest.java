@@ -1,10 +1,8 @@
 package dev.cenotaph.postgres;
 
-import dev.cenotaph.participant.Custody;
-import dev.cenotaph.participant.Engine;
-import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.participant.contract.CustodyContract;
 import dev.cenotaph.participant.contract.CustodyFixture;
+import dev.cenotaph.participant.contract.ExternalFixture;
 import dev.cenotaph.participant.contract.Residue;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,42 +15,25 @@ class PostgresContractTest extends CustodyContract {
 
   @Override
   protected CustodyFixture newStore(Path folder) throws Exception {
-    return new Fixture(SHARED.server());
+    TestServer server = SHARED.server();
+    server.newDatabase();
+    server.sql(
+        """
+        CREATE TABLE t (subject text, key text, PRIMARY KEY (subject, key)) PARTITION BY HASH (key);
+        CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)""");
+    List<PostgresConfig.Listed> tables = List.of(new PostgresConfig.Listed("public.t", "subject"));
+    PostgresConfig config = new PostgresConfig(server.url("postgres"), tables, null, true);
+    new Attachment(config).attach();
+    return new Fixture(server, config);
   }
 
-  private static final class Fixture implements CustodyFixture {
+  private static final class Fixture extends ExternalFixture {
     private final TestServer server;
-    private final PostgresConfig config;
-    private PostgresStore store;
 
-    Fixture(TestServer server) throws Exception {
+    Fixture(TestServer server, PostgresConfig config) throws Exception {
+      super(() -> PostgresStore.open(config, "test"));
       this.server = server;
-      server.newDatabase();
-      server.sql(
-          """
-          CREATE TABLE t (subject text, key text, PRIMARY KEY (subject, key)) PARTITION BY HASH (key);
-          CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
-          CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)""");
-      List<PostgresConfig.Listed> tables =
-          List.of(new PostgresConfig.Listed("public.t", "subject"));
-      config = new PostgresConfig(server.url("postgres"), tables, null, true);
-      new Attachment(config).attach();
-      store = PostgresStore.open(config, "test");
-    }
-
-    @Override
-    public Engine engine() {
-      return store.engine();
-    }
-
-    @Override
-    public Verifier verifier() {
-      return store.verifier();
-    }
-
-    @Override
-    public Custody custody() {
-      return store.custody();
     }
 
     @Override
@@ -90,10 +71,9 @@ class PostgresContractTest extends CustodyContract {
     }
 
     @Override
-    public void crash() throws Exception {
+    protected void crashServer() throws Exception {
       server.kill();
       server.boot();
-      reopen();
     }
 
     @Override
@@ -103,19 +83,8 @@ class PostgresContractTest extends CustodyContract {
     }
 
     @Override
-    public void restore() throws Exception {
+    protected void restoreServer() throws Exception {
       server.restoreDump();
-      reopen();
-    }
-
-    private void reopen() throws Exception {
-      store.close();
-      store = PostgresStore.open(config, "test");
-    }
-
-    @Override
-    public void close() throws Exception {
-      store.close();
     }
   }
 }

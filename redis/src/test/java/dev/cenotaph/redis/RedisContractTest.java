@@ -1,10 +1,8 @@
 package dev.cenotaph.redis;
 
-import dev.cenotaph.participant.Custody;
-import dev.cenotaph.participant.Engine;
-import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.participant.contract.CustodyContract;
 import dev.cenotaph.participant.contract.CustodyFixture;
+import dev.cenotaph.participant.contract.ExternalFixture;
 import dev.cenotaph.participant.contract.Residue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,28 +23,12 @@ class RedisContractTest extends CustodyContract {
     return new Fixture(new TestRedis(folder, true));
   }
 
-  private static final class Fixture implements CustodyFixture {
+  private static final class Fixture extends ExternalFixture {
     private final TestRedis server;
-    private RedisStore store;
 
     Fixture(TestRedis server) throws IOException {
+      super(() -> RedisStore.open(server.config(), "cache-0", "test"));
       this.server = server;
-      store = RedisStore.open(server.config(), "cache-0", "test");
-    }
-
-    @Override
-    public Engine engine() {
-      return store.engine();
-    }
-
-    @Override
-    public Verifier verifier() {
-      return store.verifier();
-    }
-
-    @Override
-    public Custody custody() {
-      return store.custody();
     }
 
     @Override
@@ -80,9 +62,8 @@ class RedisContractTest extends CustodyContract {
     }
 
     @Override
-    public void crash() throws IOException {
+    protected void crashServer() throws IOException {
       server.crash();
-      reopen();
     }
 
     @Override
@@ -92,19 +73,13 @@ class RedisContractTest extends CustodyContract {
     }
 
     @Override
-    public void restore() throws IOException {
+    protected void restoreServer() throws IOException {
       server.restore();
-      reopen();
-    }
-
-    private void reopen() throws IOException {
-      store.close();
-      store = RedisStore.open(server.config(), "cache-0", "test");
     }
 
     @Override
-    public void close() {
-      store.close();
+    public void close() throws IOException {
+      super.close();
       server.close();
     }
   }
