@@ -48,6 +48,11 @@ public final class Agent {
 
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final Duration POLL = Duration.ofMillis(100);
+
+  /** A refused client waits for the next poll, and one refusal is seldom alone. */
+  private static final Duration BRISK_POLL = Duration.ofMillis(5);
+
+  private static final int BRISK_POLLS = 200;
   private static final Duration AFTER_LOSS = Duration.ofSeconds(1);
 
   private final Node node;
@@ -149,9 +154,14 @@ public final class Agent {
     trouble = "it is starting";
     node.meters().counter("cenotaph.agent.incarnations").increment();
     try {
+      long idlePolls = BRISK_POLLS;
       while (opened.participant().condition() != Condition.SUPERSEDED) {
         opened.store().check();
-        Thread.sleep(opened.shipRefusals() ? 0 : POLL.toMillis());
+        if (opened.shipRefusals()) {
+          idlePolls = 0;
+        } else {
+          Thread.sleep((idlePolls++ < BRISK_POLLS ? BRISK_POLL : POLL).toMillis());
+        }
       }
       Fatal.halt("Stopping", new IllegalStateException("Another agent has started as this node"));
     } finally {

@@ -38,7 +38,7 @@ public interface ExternalStore extends Closeable {
 
   /**
    * Throws if the store has been lost, restarted or rolled back since it was opened, which ends the
-   * incarnation. Called ten times a second.
+   * incarnation. Called at least ten times a second.
    */
   void check() throws IOException;
 
@@ -59,6 +59,9 @@ public interface ExternalStore extends Closeable {
    */
   List<RefusalBatch> refusals() throws IOException;
 
-  /** Drops refusals that are now durable elsewhere. */
+  /**
+   * Drops refusals that are now durable elsewhere. Only then tell their writers that they are on
+   * record, because a restore of the store would have lost them.
+   */
   void forget(RefusalBatch shipped) throws IOException;
 }

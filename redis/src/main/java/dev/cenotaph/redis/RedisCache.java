@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
@@ -31,10 +32,15 @@ public final class RedisCache {
   public record Entry(long generation, ByteString value) {}
 
   private static final Duration AUDIT_PATIENCE = Duration.ofSeconds(3);
-  private static final long AUDIT_POLL_MS = 10;
+  private static final long AUDIT_POLL_MS = 5;
   private static final String CLOSED = "The cache cannot verify its fences, so it is closed";
   private static final Outcome UNRECORDED =
-      new Outcome.Unreachable("Nothing was written, and the refusal is not yet on record");
+      new Outcome.Unreachable("Nothing was written, and the agent has not recorded the refusal");
+
+  /** The server's errors that waiting can cure. It gives each before the script has begun. */
+  private static final Pattern PASSING =
+      Pattern.compile(
+          "OOM|LOADING|BUSY|READONLY|MASTERDOWN|MISCONF|NOREPLICAS|REDIRECT|ERR max number of clients");
 
   private final UnifiedJedis redis;
   private final KeyPattern pattern;
@@ -82,8 +88,8 @@ public final class RedisCache {
 
   /**
    * Puts or deletes a row. An accepted write is only as durable as the server's settings make it. A
-   * refusal is returned once its audit event is on the agent's disk; until then, and while the
-   * cache is closed, the outcome is {@link Outcome.Unreachable}.
+   * refusal is returned once its audit event is on the agent's disk; if the agent does not take it
+   * within 3 s, the outcome is {@link Outcome.Unreachable}.
    *
    * @param timeToLive zero for a row that does not expire
    */
@@ -102,16 +108,15 @@ public final class RedisCache {
       return new Outcome.Unreachable("Cannot pass the barrier: " + e.getMessage());
     } catch (JedisDataException e) {
       String error = String.valueOf(e.getMessage());
-      return error.matches("(?s)(CENOTAPH|NOPERM|NOAUTH|WRONGPASS) .*")
-          ? new Outcome.Invalid(error)
-          : new Outcome.Overloaded(error);
+      return PASSING.matcher(error).lookingAt()
+          ? new Outcome.Overloaded(error)
+          : new Outcome.Invalid(error);
     } catch (JedisException e) {
       return new Outcome.Unknown(e.toString());
     }
     return switch (answer.get(0)) {
       case "ACCEPTED" -> new Outcome.Accepted();
       case "FULL" -> new Outcome.Overloaded("Too many refusals wait for the agent");
-      case "UNVERIFIED" -> new Outcome.Unreachable(CLOSED);
       default -> refusal(write, answer);
     };
   }
@@ -142,13 +147,17 @@ public final class RedisCache {
             write.generation(),
             true);
     try {
-      if (!awaitShipped(event)) {
+      if (answer.get(5).equals("STALLED") || !awaitShipped(event)) {
         return UNRECORDED;
       }
     } catch (JedisException e) {
       return UNRECORDED;
     }
-    return event.reason() == Reason.ERASED ? new Outcome.Erased(event) : new Outcome.Stale(event);
+    return switch (event.reason()) {
+      case ERASED -> new Outcome.Erased(event);
+      case UNVERIFIED -> new Outcome.Unverified(event);
+      default -> new Outcome.Stale(event);
+    };
   }
 
   /** Polls, because blocked commands would take the pool away from other subjects' writes. */

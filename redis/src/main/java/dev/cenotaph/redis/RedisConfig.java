@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.protocol.Json;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import redis.clients.jedis.RedisClient;
 
 /**
@@ -14,9 +15,14 @@ import redis.clients.jedis.RedisClient;
  * @param pattern a {@link KeyPattern}
  */
 public record RedisConfig(String url, String pattern) {
+  /** What the driver takes. It would fail only on connecting, and could quote the password. */
+  private static final Pattern URL =
+      Pattern.compile(
+          "rediss?://([\\w.~-]*:([\\w.~:-]|%\\p{XDigit}{2})*@)?[\\p{Alnum}.-]+:\\d{1,5}(/\\d{1,4})?");
+
   public RedisConfig {
     checkArgument(
-        url != null && url.matches("rediss?://([\\w.~%:-]*@)?[\\w.-]+:\\d{1,5}(/\\d{1,4})?"),
+        url != null && URL.matcher(url).matches(),
         "url must be like redis://HOST:6379 or rediss://USER:PASSWORD@HOST:6379/0");
     checkArgument(pattern != null, "pattern is missing");
     pattern = new KeyPattern(pattern).toString();

@@ -21,7 +21,11 @@ final class Script {
   /** A full server refuses this one whole, so a write is never half done. */
   static final Script WRITE = new Script("app.lua", "no-cluster");
 
-  static final Script READ = new Script("app.lua", "no-cluster,no-writes");
+  /**
+   * Not flagged no-writes, so that a replica refuses it. A demoted primary can get its own lease
+   * back with older fences, and the agent cannot write there to end it.
+   */
+  static final Script READ = new Script("app.lua", "no-cluster,allow-oom");
 
   /** A full server must still take fences and be swept. */
   static final Script AGENT = new Script("agent.lua", "no-cluster,allow-oom");

@@ -34,7 +34,10 @@ final class Sweeper {
         .boxed()
         .sorted(Comparator.comparingLong(i -> targets.get(i).throughGeneration()))
         .forEach(i -> wanted.put(targets.get(i).subject(), i));
-    String glob = wanted.size() == 1 ? pattern.only(targets.get(0).subject()) : pattern.everyone();
+    String first = targets.get(0).subject();
+    // Another client may have left a percent sign as it is, and the verifier would count that key.
+    String glob =
+        wanted.size() == 1 && !first.contains("%") ? pattern.only(first) : pattern.everyone();
     long[] removed = new long[targets.size()];
     // Only a pass from the start can show that nothing is left.
     for (int ends = cursor.equals(Server.START) ? 1 : 2; ends > 0 && !wanted.isEmpty(); ) {

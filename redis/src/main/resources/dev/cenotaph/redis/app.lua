@@ -1,5 +1,6 @@
 -- An app's read or write, judged and carried out in one step.
 local MAX_QUEUED_REFUSALS = 100000
+local AGENT_PATIENCE_MS = 3000
 local KEY = KEYS[3]
 local verb, pattern, least_position, subject = unpack(ARGV, 1, 4)
 
@@ -28,6 +29,11 @@ local reason = not open and 'UNVERIFIED'
   or observed ~= expected and 'FUTURE_GENERATION'
 
 if not reason then
+  -- A script that fails half way is not undone.
+  if not (redis.acl_check_cmd('HSET', KEY, VALUE, '')
+      and (ttl_ms == '0' or redis.acl_check_cmd('PEXPIRE', KEY, ttl_ms))) then
+    fail('this user may not run HSET or PEXPIRE')
+  end
   redis.call('UNLINK', KEY)
   if verb == 'put' then
     redis.call('HSET', KEY, GENERATION, observed, VALUE, value)
@@ -49,4 +55,7 @@ end
 local sequence = digits((last or 0) + 1)
 redis.call('HSET', REFUSALS, 'boot', boot_id, 'run', run, 'last', sequence, sequence,
   table.concat({boot_id, sequence, reason, expected, observed, digits(now), subject}, ' '))
-return {reason, expected, boot_id, sequence, node or ''}
+-- While the agent is down, its queue stands still, and the app need not wait for it.
+local oldest = redis.call('HGET', REFUSALS, digits((shipped or 0) + 1))
+local stalled = now - string.match(oldest, '(%d+) %S+$') > AGENT_PATIENCE_MS
+return {reason, expected, boot_id, sequence, node or '', stalled and 'STALLED' or ''}

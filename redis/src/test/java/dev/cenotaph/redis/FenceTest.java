@@ -207,6 +207,62 @@ class FenceTest {
   }
 
   @Test
+  void aPromotedReplicaIsClosedAndSoIsTheOldPrimaryThatFollowsIt(@TempDir Path folder)
+      throws Exception {
+    try (TestRedis replica = new TestRedis(folder, false);
+        RedisClient promoted = replica.config().connect()) {
+      replica.follow(server);
+      replica.raw(Jedis::replicaofNoOne);
+      fence("ann", 2);
+
+      // It gets back its own lease, without the newest fence, and the agent cannot write to it.
+      server.follow(replica);
+
+      assertThatIOException().isThrownBy(() -> cache.get("ann", "k"));
+      assertThatIOException()
+          .isThrownBy(() -> new RedisCache(promoted, server.config().keys()).get("ann", "k"))
+          .withMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void aClosedCachesRefusalIsAnsweredOnceItIsShipped() throws Exception {
+    store.engine().revoke();
+
+    assertRefused(1, Reason.UNVERIFIED, 1);
+  }
+
+  @Test
+  void aMissingPermissionIsNotWorthRetryingAndStoresNothing() throws Exception {
+    for (String denied : List.of("-info", "-pexpire", "-hset")) {
+      server.raw(redis -> redis.aclSetUser("default", "+@all", denied));
+      assertThat(cache.write(Write.put("ann", 1, "k", ByteString.EMPTY), Duration.ofHours(1)))
+          .as(denied)
+          .isInstanceOf(Outcome.Invalid.class);
+
+      server.raw(redis -> redis.aclSetUser("default", "+@all"));
+      assertThat(cache.get("ann", "k")).as(denied).contains(new RedisCache.Entry(1, VALUE));
+    }
+  }
+
+  @Test
+  void sweepFindsAKeyWhosePercentSignWasNotEncoded() throws Exception {
+    server.raw(redis -> redis.set("user:50%:k", "text"));
+
+    assertThat(sweep("50%")).isEqualTo(1);
+  }
+
+  @Test
+  void aUrlThatTheDriverCannotUseIsNamedAtOnce() {
+    for (String url :
+        List.of("redis://secret@cache:1", "redis://:secret%@cache:1", "redis://a_b:1")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new RedisConfig(url, "user:<subject>:<key>"))
+          .withMessageStartingWith("url must be");
+    }
+  }
+
+  @Test
   void wrongSetUpIsAClearError() throws Exception {
     RedisCache other = new RedisCache(pool, new KeyPattern("u/<subject>/<key>"));
     assertThat(other.write(Write.put("ann", 1, "k", VALUE), Duration.ZERO))

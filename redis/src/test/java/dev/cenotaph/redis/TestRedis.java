@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -20,7 +21,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
-/** A throw-away real server. REDIS_SERVER names its program, and REDIS_PORT fixes its port. */
+/**
+ * A throw-away real server. REDIS_SERVER names its program, and REDIS_PORT the first port to try.
+ */
 public final class TestRedis implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
 
@@ -60,6 +63,12 @@ public final class TestRedis implements AutoCloseable {
     try (Jedis redis = new Jedis(HOST, port, 60_000)) {
       return commands.apply(redis);
     }
+  }
+
+  /** Becomes a replica, and returns once it has the primary's data. */
+  void follow(TestRedis primary) {
+    raw(redis -> redis.replicaof(HOST, primary.port));
+    awaitInfo("master_link_status:up");
   }
 
   public void crash() throws IOException {
@@ -108,6 +117,7 @@ public final class TestRedis implements AutoCloseable {
         appendonly %s
         appendfsync always
         enable-debug-command local
+        repl-diskless-sync-delay 0
         """
             .formatted(HOST, port, withLog ? "yes" : "no"));
     Process started =
@@ -130,8 +140,12 @@ public final class TestRedis implements AutoCloseable {
 
   private static int port() throws IOException {
     int wanted = Integer.parseInt(Objects.requireNonNullElse(System.getenv("REDIS_PORT"), "0"));
-    try (ServerSocket socket = new ServerSocket(wanted, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    for (; ; wanted++) {
+      try (ServerSocket socket = new ServerSocket(wanted, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException taken) {
+        // The next may be free.
+      }
     }
   }
 
