@@ -10,10 +10,10 @@ public final class PostgresFence {
   /** The write carries a dead generation, and the refusal is on record. Drop it. */
   public static final String REFUSED = "CE001";
 
-  /** The database cannot verify its fences. Trying again is safe. */
+  /** The database cannot verify its fences. A row's refusal is on record. Trying again is safe. */
   public static final String UNVERIFIED = "CE002";
 
-  /** The write would be refused, but that could not be recorded. Trying again is safe. */
+  /** Nothing was written, and the agent has not recorded the refusal. Trying again is safe. */
   public static final String UNRECORDED = "CE003";
 
   private PostgresFence() {}

@@ -12,7 +12,8 @@ import java.util.Set;
 public final class Attachment {
   private static final int FORMAT = 1;
   private static final int OLDEST_SERVER = 150_000;
-  private static final List<String> SCRIPTS = List.of("state.sql", "judge.sql", "tables.sql");
+  private static final List<String> SCRIPTS =
+      List.of("state.sql", "judge.sql", "tables.sql", "privileges.sql");
 
   private static final String DESCRIBE =
       """

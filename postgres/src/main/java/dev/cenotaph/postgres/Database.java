@@ -21,6 +21,9 @@ final class Database implements Closeable {
   private static final String AGENT_SETTINGS =
       "SET search_path = pg_catalog, pg_temp; SET enable_bitmapscan = off";
 
+  private static final String HAS_ITS_FENCES =
+      "(position <= (SELECT max(position) FROM cenotaph.fence)) IS TRUE";
+
   /** A connection for one purpose. */
   final class Link {
     private final Sql connection;
@@ -84,20 +87,28 @@ final class Database implements Closeable {
     Attachment.requireAttached(sql);
     String owner =
         sql.one(
-            "UPDATE cenotaph.state SET node = coalesce(node, ?) RETURNING node",
+            "UPDATE cenotaph.state SET node = coalesce(node, ?), agent_pid = pg_backend_pid()"
+                + " RETURNING node",
             row -> row.getString(1),
             node);
     if (!owner.equals(node)) {
       throw new IOException("This database belongs to " + owner + ", not to " + node);
     }
-    sql.run("SELECT cenotaph.renew_link()");
+    sql.run("SELECT cenotaph.renew_link(), cenotaph.pad()");
+    // Anything could have been written while fences were missing, so all is swept again.
+    sql.run(
+        "UPDATE cenotaph.state SET position = 0, hash = '', progress = '' WHERE NOT "
+            + HAS_ITS_FENCES);
     return sql.number("SELECT cenotaph.epoch()");
   }
 
-  /** Another copy of the database counts as older than any. */
+  /** Another copy of the database, or one that has lost fences, counts as older than any. */
   private long serial(Sql sql) throws SQLException {
     return sql.number(
-        "SELECT CASE WHEN cenotaph.epoch() = ? THEN serial ELSE -1 END FROM cenotaph.state", epoch);
+        "SELECT CASE WHEN cenotaph.epoch() = ? AND "
+            + HAS_ITS_FENCES
+            + " THEN serial ELSE -1 END FROM cenotaph.state",
+        epoch);
   }
 
   Link control() {

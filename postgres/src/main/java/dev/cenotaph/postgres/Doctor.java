@@ -93,7 +93,8 @@ public final class Doctor {
     List<Finding> findings = new ArrayList<>();
     for (SweepOrder.Step step : SweepOrder.read(sql)) {
       if (step.cyclic()) {
-        String problem = "is in a cycle of foreign keys, so a subject's rows go in one statement";
+        String problem =
+            "is in a cycle of foreign keys, so a long chain of rows goes in one statement";
         step.tables().forEach(table -> findings.add(new Finding(false, table.name(), problem)));
       }
     }

@@ -117,7 +117,9 @@ final class HeapScan implements RowScan {
 
   private static long removeByPlace(Sql sql, List<Row> rows) throws SQLException {
     long removed = 0;
-    for (Table table : SweepOrder.tables(sql)) {
+    List<Table> tables = SweepOrder.tables(sql);
+    Sweeper.begin(sql);
+    for (Table table : tables) {
       ByteString prefix = ByteString.copyFromUtf8(table.oid() + "(");
       List<Row> here = rows.stream().filter(row -> row.locator().startsWith(prefix)).toList();
       removed +=

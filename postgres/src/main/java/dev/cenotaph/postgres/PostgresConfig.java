@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 
 /**
  * A team's description of its database.
@@ -25,8 +26,12 @@ public record PostgresConfig(
   }
 
   public PostgresConfig {
+    // The driver would quote a bad URL, password and all: in its error, or in a log for the
+    // slashes.
     checkArgument(
-        url != null && url.startsWith("jdbc:postgresql:"),
+        url != null
+            && url.matches("jdbc:postgresql:(//[^/?]*/)?[^/?]*(\\?.*)?")
+            && Driver.parseURL(url, null) != null,
         "url must be like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
     checkArgument(
         tables != null && !tables.isEmpty() && tables.stream().allMatch(Objects::nonNull),

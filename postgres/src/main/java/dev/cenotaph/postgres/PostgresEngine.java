@@ -16,13 +16,13 @@ import java.util.function.Supplier;
 final class PostgresEngine implements MirroredEngine {
   private static final String ADD_FENCES =
       """
-      INSERT INTO cenotaph.fence AS f (subject, generation, position)
-      SELECT subject, max(generation), max(n) + ?
-      FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY given (subject, generation, n)
-      GROUP BY subject
-      ON CONFLICT (subject) DO UPDATE
-      SET generation = excluded.generation, position = excluded.position
-      WHERE f.generation < excluded.generation""";
+      MERGE INTO cenotaph.fence f USING (
+        SELECT subject COLLATE "C", max(generation) AS generation, max(n) + ? AS position
+        FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY given (subject, generation, n)
+        GROUP BY 1) added ON f.subject = added.subject
+      WHEN NOT MATCHED THEN INSERT VALUES (added.subject, added.generation, added.position)
+      WHEN MATCHED AND f.position < added.position THEN UPDATE
+      SET generation = greatest(f.generation, added.generation), position = added.position""";
 
   private static final String NEWEST_FENCE =
       "SELECT coalesce(max(position), 0) FROM (SELECT position FROM cenotaph.fence"

@@ -27,7 +27,7 @@ import java.util.Optional;
 /** An attached PostgreSQL database, as its agent sees it. */
 public final class PostgresStore implements ExternalStore {
   private static final String REFUSALS =
-      "SELECT epoch, id, subject, reason, expected, observed, at_ms FROM cenotaph.refusal"
+      "SELECT boot_id, id, subject, reason, expected, observed, at_ms FROM cenotaph.refusal"
           + " ORDER BY id LIMIT 4096";
 
   private static final String BACKUPS =
@@ -112,7 +112,6 @@ public final class PostgresStore implements ExternalStore {
     return reader.get(subject, key);
   }
 
-  /** A restore rewinds the ids, so the server's start stands in for the boot id. */
   @Override
   public List<RefusalBatch> refusals() throws IOException {
     Map<Long, RefusalBatch.Builder> batches = new HashMap<>();
@@ -125,7 +124,7 @@ public final class PostgresStore implements ExternalStore {
                     row ->
                         batches
                             .computeIfAbsent(
-                                row.getLong(1), epoch -> RefusalBatch.newBuilder().setBootId(epoch))
+                                row.getLong(1), boot -> RefusalBatch.newBuilder().setBootId(boot))
                             .addRefusals(
                                 Refusal.newBuilder()
                                     .setSequence(row.getLong(2))
@@ -141,7 +140,7 @@ public final class PostgresStore implements ExternalStore {
   @Override
   public void forget(RefusalBatch shipped) throws IOException {
     long[] ids = shipped.getRefusalsList().stream().mapToLong(Refusal::getSequence).toArray();
-    String delete = "DELETE FROM cenotaph.refusal WHERE epoch = ? AND id = ANY (?) RETURNING id";
+    String delete = "DELETE FROM cenotaph.refusal WHERE boot_id = ? AND id = ANY (?) RETURNING id";
     database.control().transaction(sql -> sql.texts(delete, shipped.getBootId(), ids));
   }
 

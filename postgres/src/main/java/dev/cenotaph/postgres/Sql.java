@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
 import dev.cenotaph.core.Io;
@@ -26,7 +27,8 @@ final class Sql implements Closeable {
       SET row_security = off; SET synchronous_commit = on; SET jit = off;
       SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
       SET lock_timeout = '2s'; SET statement_timeout = 0; SET idle_session_timeout = 0;
-      SET idle_in_transaction_session_timeout = '30s'; SET tcp_keepalives_idle = 10""";
+      SET idle_in_transaction_session_timeout = '30s'; SET tcp_keepalives_idle = 10;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';""";
 
   interface Work<T> {
     T run(Sql sql) throws SQLException, IOException;
@@ -51,11 +53,7 @@ final class Sql implements Closeable {
     // An error's detail can quote a row's key, and errors reach logs and the authority.
     options.setProperty("logServerErrorDetail", "false");
     try {
-      Connection connection = new Driver().connect(config.url(), options);
-      if (connection == null) {
-        throw new IllegalArgumentException("The url is not a valid PostgreSQL JDBC URL");
-      }
-      Sql sql = new Sql(connection);
+      Sql sql = new Sql(requireNonNull(new Driver().connect(config.url(), options)));
       sql.script(SETTINGS);
       return sql;
     } catch (SQLException e) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -20,13 +21,34 @@ final class SweepOrder {
       JOIN cenotaph.member parent ON parent.relation = k.confrelid
       WHERE k.contype = 'f'""";
 
+  /** For each table, that no fenced row refers to its row {@code t}. */
+  private static final String UNREFERRED =
+      """
+      SELECT confrelid::bigint, string_agg(format('NOT EXISTS (SELECT FROM %s r WHERE %s OFFSET 0)',
+        conrelid::regclass, (
+          SELECT string_agg(format('t.%I OPERATOR(%s.%s) r.%I',
+            own.attname, oprnamespace::regnamespace, oprname, other.attname), ' AND ')
+          FROM unnest(confkey, conkey, conpfeqop) pair (own_number, other_number, equals)
+          JOIN pg_attribute own ON own.attrelid = confrelid AND own.attnum = own_number
+          JOIN pg_attribute other ON other.attrelid = conrelid AND other.attnum = other_number
+          JOIN pg_operator o ON o.oid = equals)), ' AND ')
+      FROM pg_constraint k JOIN cenotaph.member ON relation = conrelid
+      WHERE contype = 'f' AND confrelid::bigint = ANY (?::bigint[]) AND NOT EXISTS (
+        SELECT FROM pg_constraint parent WHERE parent.oid = k.conparentid AND parent.confrelid = k.confrelid)
+      GROUP BY confrelid""";
+
   /**
-   * What one statement sweeps.
+   * One table, or all those of a cycle.
    *
-   * @param cyclic the tables refer to each other, or one to itself, so no part of a subject's rows
-   *     is sure to be removable without the rest
+   * @param cyclic the tables refer to each other, or one to itself
+   * @param unreferred in a cycle, {@link #removable} by each table's oid
    */
-  record Step(List<Table> tables, boolean cyclic) {}
+  record Step(List<Table> tables, boolean cyclic, Map<Long, String> unreferred) {
+    /** That the row {@code t} can go without the subject's other rows in this step. */
+    String removable(Table table) {
+      return unreferred.getOrDefault(table.oid(), "true");
+    }
+  }
 
   private SweepOrder() {}
 
@@ -43,18 +65,26 @@ final class SweepOrder {
           .add(table);
     }
     List<Step> steps = new ArrayList<>();
-    byReach.entrySet().stream()
-        .sorted(Comparator.comparingInt(group -> -group.getKey().size()))
-        .forEachOrdered(
-            group -> {
-              long root = group.getValue().get(0).root();
-              if (refers.predecessors(root).stream().anyMatch(group.getKey()::contains)) {
-                steps.add(new Step(group.getValue(), true));
-              } else {
-                group.getValue().forEach(table -> steps.add(new Step(List.of(table), false)));
-              }
-            });
+    List<Map.Entry<Set<Long>, List<Table>>> groups = new ArrayList<>(byReach.entrySet());
+    groups.sort(Comparator.comparingInt(group -> -group.getKey().size()));
+    for (var group : groups) {
+      long root = group.getValue().get(0).root();
+      if (refers.predecessors(root).stream().anyMatch(group.getKey()::contains)) {
+        steps.add(cycle(sql, group.getValue()));
+      } else {
+        group.getValue().forEach(table -> steps.add(new Step(List.of(table), false, Map.of())));
+      }
+    }
     return steps;
+  }
+
+  private static Step cycle(Sql sql, List<Table> tables) throws SQLException {
+    Object oids = tables.stream().mapToLong(Table::oid).toArray();
+    return new Step(
+        tables,
+        true,
+        ImmutableMap.copyOf(
+            sql.list(UNREFERRED, row -> Map.entry(row.getLong(1), row.getString(2)), oids)));
   }
 
   static List<Table> tables(Sql sql) throws SQLException {

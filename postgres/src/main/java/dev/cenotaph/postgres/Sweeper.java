@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.ToLongFunction;
 
 /** One batch of a sweep, inside the caller's transaction. It locks only the rows it deletes. */
 final class Sweeper {
@@ -24,6 +25,10 @@ final class Sweeper {
           WHERE %3$s AND t.cenotaph_generation <= w.through AND %4$s LIMIT w.room) found))
         RETURNING %5$s AS subject)""";
 
+  /** What the team's own triggers expect. The agent still bypasses row-level security. */
+  private static final String SWEEPING =
+      "SET LOCAL cenotaph.sweeping = on; SET LOCAL row_security = on; SET LOCAL search_path TO DEFAULT";
+
   private final Map<String, Long> through = new HashMap<>();
   private final Map<String, Long> removed = new HashMap<>();
   private final int limit;
@@ -36,8 +41,17 @@ final class Sweeper {
   /** A subject reaches a table only once it has no rows left in the tables that refer to it. */
   static long[] sweep(Sql sql, List<Target> targets, int limit) throws SQLException {
     Sweeper sweeper = new Sweeper(targets, limit);
-    for (SweepOrder.Step step : SweepOrder.read(sql)) {
-      sweeper.delete(sql, step);
+    List<SweepOrder.Step> steps = SweepOrder.read(sql);
+    begin(sql);
+    for (SweepOrder.Step step : steps) {
+      for (Table table : step.tables()) {
+        sweeper.delete(sql, List.of(table), step.removable(table), sweeper::room);
+      }
+      if (step.cyclic()) {
+        // What is left of a subject that still has room is a loop or a chain, which goes as a
+        // whole.
+        sweeper.delete(sql, step.tables(), "true", subject -> Long.MAX_VALUE);
+      }
     }
     long[] counts = new long[targets.size()];
     for (int i = 0; i < counts.length; i++) {
@@ -47,23 +61,32 @@ final class Sweeper {
     return counts;
   }
 
-  private void delete(Sql sql, SweepOrder.Step step) throws SQLException {
+  /** Readies the transaction for deleting. The catalog must have been read by then. */
+  static void begin(Sql sql) throws SQLException {
+    sql.script(SWEEPING);
+  }
+
+  private void delete(Sql sql, List<Table> tables, String condition, ToLongFunction<String> most)
+      throws SQLException {
     StringJoiner deletes = new StringJoiner(", ", "WITH ", "");
     StringJoiner results = new StringJoiner(" UNION ALL ");
     List<Object> values = new ArrayList<>();
-    for (Table table : step.tables()) {
+    for (Table table : tables) {
       List<String> ids =
           through.keySet().stream().filter(id -> room(id) > 0 && table.type().canHold(id)).toList();
       if (!ids.isEmpty()) {
         String name = "gone" + table.oid();
         deletes.add(
             DELETE.formatted(
-                name, table.name(), table.belongsTo("w.subject"), NOT_LIVE, table.subject()));
+                name,
+                table.name(),
+                table.belongsTo("w.subject"),
+                NOT_LIVE + " AND " + condition,
+                table.subject()));
         results.add("TABLE " + name);
         values.add(ids.toArray(String[]::new));
         values.add(ids.stream().mapToLong(id -> through.getOrDefault(id, 0L)).toArray());
-        values.add(
-            ids.stream().mapToLong(id -> step.cyclic() ? Long.MAX_VALUE : room(id)).toArray());
+        values.add(ids.stream().mapToLong(most).toArray());
       }
     }
     if (!values.isEmpty()) {

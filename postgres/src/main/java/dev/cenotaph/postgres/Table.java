@@ -37,6 +37,7 @@ record Table(long oid, long root, String name, String column, SubjectType type) 
 
   /** That the row {@code t} belongs to an id which {@link SubjectType#canHold}. */
   String belongsTo(String id) {
-    return "t.%s = %s::%s AND %s = %s".formatted(column, id, type.cast, subject(), id);
+    return "t.%s OPERATOR(pg_catalog.=) %s::%s AND %s = %s"
+        .formatted(column, id, type.cast, subject(), id);
   }
 }

@@ -1,6 +1,21 @@
 -- What breaks the fence: each row is an object and what is wrong with it.
-WITH member AS (
-  SELECT m.root, m.subject, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation)
+WITH RECURSIVE member AS (
+  SELECT m.root, m.subject, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
+-- Views and rules that pass a write on, with their owner's rights.
+passage AS NOT MATERIALIZED (
+  SELECT v.oid, v.relowner, d.refobjid AS onto, r.ev_type = '4' AS on_delete
+  FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid AND d.classid = 'pg_rewrite'::regclass
+  JOIN pg_class v ON v.oid = r.ev_class AND v.oid <> d.refobjid
+  WHERE d.refclassid = 'pg_class'::regclass AND (r.ev_type <> '1' OR NOT EXISTS (
+    SELECT FROM pg_options_to_table(v.reloptions)
+    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END))),
+-- Through these, the policy would be skipped for the owner, and the trigger for the caller.
+door (oid, on_delete, target, owner) AS (
+  SELECT p.oid, on_delete, m.oid, rolname FROM member m JOIN passage p ON onto = m.oid
+  JOIN pg_roles o ON o.oid = p.relowner AND (rolsuper OR rolbypassrls)
+  UNION
+  SELECT p.oid, p.on_delete, target, owner FROM door JOIN passage p ON onto = door.oid
+  WHERE pg_relation_is_updatable(door.oid, false) <> 0)
 SELECT 'table ' || relation::oid, 'was attached and has been dropped; attach again'
 FROM cenotaph.attached WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation)
 UNION ALL
@@ -31,17 +46,14 @@ SELECT m.oid::regclass::text, format('has the trigger %I, which can change a row
 FROM member m JOIN pg_trigger ON tgrelid = m.oid
 WHERE tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled <> 'D' AND tgname > 'zzz_cenotaph'
 UNION ALL
--- The policy would be skipped for the owner, and the trigger for the caller.
-SELECT DISTINCT v.oid::regclass::text, format('lets others write to %s as %I, who bypasses row-level '
-  'security; set security_invoker on the view, or change its owner', m.oid::regclass, o.rolname)
-FROM member m JOIN pg_depend d ON d.refobjid = m.oid AND d.classid = 'pg_rewrite'::regclass
-JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class v ON v.oid = r.ev_class AND v.oid <> m.oid
-JOIN pg_roles o ON o.oid = v.relowner AND (o.rolsuper OR o.rolbypassrls)
-WHERE (r.ev_type <> '1' OR (pg_relation_is_updatable(v.oid, false) <> 0 AND NOT EXISTS (
-    SELECT FROM pg_options_to_table(v.reloptions)
-    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END)))
-  AND EXISTS (SELECT FROM pg_roles u WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
-    AND has_any_column_privilege(u.oid, v.oid, 'INSERT, UPDATE'))
+SELECT DISTINCT oid::regclass::text, format('lets others write to %s as %I, who bypasses row-level '
+  'security; set security_invoker on the view, or change its owner', target::regclass, owner)
+FROM door WHERE EXISTS (
+  SELECT FROM pg_roles u WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
+    AND CASE WHEN on_delete THEN has_table_privilege(u.oid, door.oid, 'DELETE')
+      WHEN has_any_column_privilege(u.oid, door.oid, 'INSERT, UPDATE')
+      THEN pg_relation_is_updatable(door.oid, false) <> 0
+        OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = door.oid AND ev_type <> '1') END)
 UNION ALL
 SELECT 'cenotaph', 'is an event trigger that must be enabled, to fence new partitions'
 WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph' AND evtenabled IN ('A', 'O'))

@@ -41,8 +41,9 @@ BEGIN
           IF cenotaph.leased() AND cenotaph.sees_all() THEN
             IF ' || live || ' THEN RETURN NEW; END IF;
           END IF;
-          PERFORM cenotaph.admit(' || arguments || ');
-          RETURN NEW;
+          -- What a sweep sets off may change a row that is about to go, but not add one.
+          RETURN CASE WHEN cenotaph.admit(' || arguments || ')
+            OR (' || arguments || ') = (OLD.%2$I::text, OLD.cenotaph_generation) THEN NEW END;
         END', 'NEW', subject));
     END IF;
     -- Triggers fire in the order of their names, and this one must see the final row.
@@ -93,16 +94,22 @@ END $$;
 -- Row-level security is not inherited, so each new partition is fenced as it is created.
 CREATE FUNCTION cenotaph.guard_new_members() RETURNS event_trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  member record;
 BEGIN
   IF current_setting('cenotaph.changing', true) IS DISTINCT FROM 'on' THEN
     PERFORM set_config('cenotaph.changing', 'on', true);
-    PERFORM cenotaph.guard(relation, subject) FROM cenotaph.member
-    WHERE relation <> root AND NOT EXISTS (
-      SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence');
+    FOR member IN SELECT * FROM cenotaph.member WHERE relation <> root AND NOT EXISTS (
+        SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence') LOOP
+      -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
+      EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
+      PERFORM cenotaph.guard(member.relation, member.subject);
+    END LOOP;
     PERFORM set_config('cenotaph.changing', '', true);
   END IF;
 END $$;
 
-CREATE EVENT TRIGGER cenotaph ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE')
+CREATE EVENT TRIGGER cenotaph ON ddl_command_end
+WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA')
 EXECUTE FUNCTION cenotaph.guard_new_members();
 ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;

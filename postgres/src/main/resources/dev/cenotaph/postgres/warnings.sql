@@ -45,3 +45,25 @@ SELECT m.oid::regclass::text, 'has a permissive policy of its own, which cenotap
   'drop cenotaph_anyone'
 FROM member m WHERE EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND polname = 'cenotaph_anyone')
   AND EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND polpermissive AND polname !~ '^cenotaph_')
+UNION ALL
+SELECT m.oid::regclass::text, 'has a restrictive policy of its own, which now binds its owner too'
+FROM member m WHERE EXISTS (
+    SELECT FROM pg_policy WHERE polrelid = m.oid AND polname IN ('cenotaph_anyone', 'cenotaph_owner'))
+  AND EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND NOT polpermissive AND polname !~ '^cenotaph_')
+UNION ALL
+-- Bit 8 is DELETE.
+SELECT m.oid::regclass::text, 'has a trigger or rule on DELETE, which a sweep runs as a superuser; '
+  'it must not keep the row, or copy it to a table that is not listed'
+FROM member m WHERE EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid AND ev_type = '4')
+  OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 8 <> 0
+    AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
+UNION ALL
+-- Only a leakproof condition may be tested before a policy, and an index comes first.
+SELECT indexrelid::regclass::text, 'is of little or no use to roles that row-level security binds, '
+  'because its expression or operators are not leakproof; check the plans of their queries'
+FROM member m JOIN pg_index ON indrelid = m.oid WHERE NOT m.relispartition AND (indkey[0] = 0 OR EXISTS (
+  SELECT FROM pg_opclass c JOIN pg_am a ON a.oid = opcmethod
+  JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype
+  JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode
+  WHERE c.oid = indclass[0] AND NOT proleakproof
+    AND (amoprighttype = opcintype OR amname NOT IN ('btree', 'hash', 'brin'))))

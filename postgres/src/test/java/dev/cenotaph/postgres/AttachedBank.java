@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,11 +8,15 @@ import com.google.common.io.Closer;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,10 +27,12 @@ abstract class AttachedBank {
   @RegisterExtension static final SharedServer SHARED = new SharedServer();
 
   private final Closer closer = Closer.create();
+  private final List<RefusalBatch> shipped = new CopyOnWriteArrayList<>();
   private long position;
+  volatile boolean shipping = true;
   TestServer server;
   PostgresConfig config;
-  PostgresStore store;
+  volatile PostgresStore store;
   Connection app;
 
   @BeforeEach
@@ -36,6 +43,9 @@ abstract class AttachedBank {
     new Attachment(config).attach();
     open();
     app = connect("app");
+    ScheduledExecutorService agent = Executors.newSingleThreadScheduledExecutor();
+    closer.register(agent::shutdownNow);
+    var unused = agent.scheduleWithFixedDelay(this::shipIfAble, 0, 5, MILLISECONDS);
   }
 
   @AfterEach
@@ -75,9 +85,28 @@ abstract class AttachedBank {
     return store.verifier().count(List.of(new Target(subject, Long.MAX_VALUE)))[0];
   }
 
+  private void shipIfAble() {
+    try {
+      if (shipping) {
+        var unused = ship();
+      }
+    } catch (IOException lost) {
+      // Until the test opens the store again.
+    }
+  }
+
+  /** Takes what waits in the database, and returns all that has been taken. */
+  final synchronized List<RefusalBatch> ship() throws IOException {
+    for (RefusalBatch batch : store.refusals()) {
+      shipped.add(batch);
+      store.forget(batch);
+    }
+    return shipped;
+  }
+
   /** The recorded refusals, each as "subject REASON expected observed". */
   final List<String> refusals() throws IOException {
-    return store.refusals().stream()
+    return ship().stream()
         .flatMap(batch -> batch.getRefusalsList().stream())
         .map(
             event ->

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -29,6 +30,12 @@ class FenceTest extends AttachedBank {
           "UPDATE notes SET customer = 'ann' WHERE customer = 'bo'",
           "UPDATE payments SET customer = 'ann', id = 99 WHERE customer = 'bo' AND id = 1",
           "WITH w AS (INSERT INTO notes VALUES ('cy', 'x'), ('ann', 'x')) SELECT 1",
+          "INSERT INTO accounts VALUES ('ann', 'x') ON CONFLICT DO NOTHING",
+          "INSERT INTO accounts VALUES ('bo') ON CONFLICT (customer) DO UPDATE SET customer = 'ann'",
+          "MERGE INTO notes USING (SELECT) s ON customer = 'bo'"
+              + " WHEN MATCHED THEN UPDATE SET customer = 'ann'",
+          "MERGE INTO payments USING (SELECT) s ON customer = 'bo' AND id = 1"
+              + " WHEN MATCHED THEN UPDATE SET customer = 'ann', id = 99",
           "MERGE INTO notes USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT VALUES ('ann')");
 
   @ParameterizedTest
@@ -75,6 +82,54 @@ class FenceTest extends AttachedBank {
 
     assertThat(refusals()).containsExactly("ann ERASED 2 1");
     assertThat(count("bo")).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @FieldSource("LEVELS")
+  void copyMeetsAFenceThatIsNewerThanItsSnapshot(String level) throws Exception {
+    Connection loader = connect("loader");
+    sql(loader, "BEGIN ISOLATION LEVEL " + level + "; SELECT 1");
+    fence("ann", 2);
+    CopyManager copier = loader.unwrap(PGConnection.class).getCopyAPI();
+
+    assertThatThrownBy(
+            () ->
+                copier.copyIn(
+                    "COPY payments (customer, id) FROM STDIN", new StringReader("ann\t70")))
+        .hasFieldOrPropertyWithValue("SQLState", "CE001");
+  }
+
+  @Test
+  void aCascadeThatMovesRowsToAnErasedSubjectIsRefused() throws Exception {
+    server.sql(
+        """
+        CREATE TABLE names (id text PRIMARY KEY); INSERT INTO names VALUES ('ann'), ('bo');
+        ALTER TABLE notes ADD FOREIGN KEY (customer) REFERENCES names ON UPDATE CASCADE;
+        GRANT ALL ON names TO app""");
+    fence("cy", 2);
+
+    assertFails("CE001", app, "UPDATE names SET id = 'cy' WHERE id = 'bo'");
+  }
+
+  @Test
+  void aRefusalIsNotCalledOneWhileARestoreCouldStillTakeIt() throws Exception {
+    fence("ann", 2);
+    shipping = false;
+
+    assertFails("CE003", app, "INSERT INTO notes VALUES ('ann', 'x')");
+    store.engine().revoke();
+    assertFails("CE003", app, "INSERT INTO notes VALUES ('bo', 'x')");
+
+    assertThat(refusals()).containsExactly("ann ERASED 2 1", "bo UNVERIFIED 1 1");
+  }
+
+  @Test
+  void anOldSnapshotGoesOnWorkingAfterTheAgentRestarts() throws Exception {
+    sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    open();
+
+    sql(app, "INSERT INTO notes VALUES ('bo', 'x'); COMMIT");
+    assertThat(count("bo")).isEqualTo(6);
   }
 
   @Test
@@ -177,6 +232,13 @@ class FenceTest extends AttachedBank {
             + " GRANT ALL ON payments_next TO app");
 
     assertFails("CE001", app, "INSERT INTO payments_next VALUES ('ann', 2000000000)");
+    assertThat(new Doctor(config).examine()).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatIsCreatedWithItsSchemaIsFencedToo() throws Exception {
+    server.sql("CREATE SCHEMA later CREATE TABLE next PARTITION OF public.payments DEFAULT");
+
     assertThat(new Doctor(config).examine()).isEmpty();
   }
 }

@@ -75,6 +75,36 @@ class RestoreTest extends AttachedBank {
   }
 
   @Test
+  void fencesThatAreEmptiedCloseTheDatabaseAndAreInstalledAgain() throws Exception {
+    fence("ann", 2);
+    store.engine().commit(Positions.of(1));
+
+    server.sql("TRUNCATE cenotaph.fence");
+
+    assertThatIOException().isThrownBy(store::check).withMessageContaining("rolled back");
+    assertClosedUntilOpened();
+    assertThat(store.engine().installed().getPosition()).isZero();
+    assertThat(store.engine().progress()).isEqualTo(Positions.NONE);
+  }
+
+  /** The audit log keeps one event for each id. */
+  @Test
+  void aRestoreOfOnlyTheDataDoesNotRepeatARefusalsId() throws Exception {
+    fence("ann", 2);
+    server.dump();
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
+    server.sql("TRUNCATE cenotaph.fence, cenotaph.state, cenotaph.attached, cenotaph_link.login");
+    server.restoreDataOf("cenotaph", "cenotaph_link");
+    open();
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
+
+    assertThat(ship())
+        .extracting(batch -> batch.getBootId() + "/" + batch.getRefusals(0).getSequence())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aDatabaseServesOneNode() {
     assertThatIOException()
         .isThrownBy(() -> PostgresStore.open(config, "another"))
@@ -82,9 +112,10 @@ class RestoreTest extends AttachedBank {
   }
 
   private void assertClosedUntilOpened() throws Exception {
+    store.close();
     Connection client = connect("app");
     assertFails("CE002", client, "SELECT * FROM accounts");
-    assertFails("CE002", client, "INSERT INTO notes VALUES ('bo', 'x')");
+    assertFails("CE003", client, "INSERT INTO notes VALUES ('bo', 'x')");
 
     open();
 

@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
@@ -100,6 +101,92 @@ class SchemaTest extends AttachedBank {
 
     assertFails("CE001", app, "INSERT INTO jotter VALUES ('ann', 'x')");
     assertThat(new Doctor(config).examine()).isEmpty();
+  }
+
+  @Test
+  void aViewOrRuleThatLeadsToSuchAViewBreaksItToo() throws Exception {
+    server.sql("CREATE VIEW hidden AS TABLE notes; CREATE TABLE tray (customer text)");
+    for (String door :
+        List.of(
+            "CREATE VIEW door AS TABLE hidden; GRANT INSERT ON door TO app",
+            """
+            CREATE VIEW door AS TABLE tray; GRANT DELETE ON door TO app;
+            CREATE RULE r AS ON DELETE TO door DO INSTEAD INSERT INTO notes VALUES ('ann')""")) {
+      server.sql(door);
+      assertThatIOException().isThrownBy(() -> count("cy")).withMessageContaining("door");
+      server.sql("DROP VIEW door");
+      assertThat(count("cy")).isZero();
+    }
+  }
+
+  @Test
+  void defaultPrivilegesNeitherOpenNorBreakTheFence() throws Exception {
+    new Attachment(config).detach();
+    server.sql(
+        """
+        ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;
+        ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO app;
+        ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO PUBLIC;
+        ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO app""");
+    new Attachment(config).attach();
+    open();
+    fence("ann", 2);
+
+    assertFails("42501", app, "DELETE FROM cenotaph.fence");
+    assertFails("42501", app, "SELECT setval('cenotaph.lease', 1)");
+    assertFails("42501", app, "TABLE cenotaph_link.login");
+    assertThat(sql(app, "SELECT customer FROM notes")).containsExactly("bo");
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
+  }
+
+  /** A published table can be updated only if it has a key. */
+  @Test
+  void theAgentWorksUnderAPublicationOfAllTables() throws Exception {
+    server.sql("ALTER TABLE notes REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR ALL TABLES");
+    open();
+    fence("ann", 2);
+
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
+    assertThat(sweep("ann", 100)).isEqualTo(62);
+  }
+
+  @Test
+  void theAgentIsExemptFromTheDatabasesTimeouts() throws Exception {
+    String timeouts = "SELECT name FROM pg_settings WHERE name ~ '(transaction|statement)_timeout'";
+    for (String timeout : server.sql(timeouts)) {
+      server.sql("ALTER DATABASE bank SET " + timeout + " = 500");
+    }
+
+    try (Sql agent = Sql.connect(config, "test", 0)) {
+      List<String> slept = agent.transaction(sql -> sql.texts("SELECT pg_sleep(0.7)"));
+      assertThat(slept).hasSize(1);
+    }
+  }
+
+  @Test
+  void aMalformedUrlIsNotQuoted() {
+    String url = "jdbc:postgresql://127.0.0.1:port/bank?password=secret";
+
+    assertThatThrownBy(
+            () -> new Doctor(new PostgresConfig(url, config.tables(), null, false)).examine())
+        .hasMessageContaining("url")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void doctorWarnsOfWhatRowLevelSecurityAndSweepsChange() throws Exception {
+    server.sql(
+        """
+        CREATE INDEX by_lower ON accounts (lower(name)); CREATE INDEX by_name ON accounts (name);
+        ALTER TABLE notes ADD tags jsonb, ADD at timestamptz;
+        CREATE INDEX by_tags ON notes USING gin (tags); CREATE INDEX by_time ON notes (at);
+        CREATE TRIGGER history AFTER DELETE ON payments FOR EACH ROW
+          EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
+
+    assertThat(new Doctor(config).examine())
+        .noneMatch(Doctor.Finding::broken)
+        .extracting(Doctor.Finding::object)
+        .containsExactlyInAnyOrder("public.by_lower", "public.by_tags", "public.payments");
   }
 
   @Test

@@ -30,8 +30,8 @@ public final class TestServer implements AutoCloseable {
   private static final Path VERSIONS =
       Path.of(System.getProperty("postgres.versions", "/usr/lib/postgresql"));
   private static final boolean ROOT = System.getProperty("user.name").equals("root");
-  private static final int FIRST_PORT = 21_700;
-  private static final int PORTS = 300;
+  private static final int FIRST_PORT = Integer.getInteger("postgres.firstPort", 21_700);
+  private static final int PORTS = 100;
 
   private final Path programs;
   private final Path folder;
@@ -174,6 +174,11 @@ public final class TestServer implements AutoCloseable {
   /** Leaves every connection open. */
   public void restoreDumpInPlace() throws IOException {
     run("pg_restore", "--single-transaction", "--clean", "--if-exists", "-d", "bank", "dump");
+  }
+
+  /** Loads the rows and sequences of two schemas into tables that are already there. */
+  void restoreDataOf(String one, String other) throws IOException {
+    run("pg_restore", "-1", "--data-only", "-n", one, "-n", other, "-d", "bank", "dump");
   }
 
   public void baseBackup() throws IOException {

@@ -107,21 +107,9 @@ class PostgresFaultsTest {
     long backedUp = System.nanoTime();
     backUp.run();
     eraseSome();
-    long shipped = awaitRefusalsShipped();
     putBack.run();
     history.add(Kind.WRITES_UNDONE, "", "", backedUp);
-    history.add(Kind.REFUSALS_UNDONE, "", "", shipped);
     stage.awaitOpen();
-  }
-
-  /** Returns a time before which every refusal has left the database. */
-  private long awaitRefusalsShipped() throws SQLException {
-    long now = System.nanoTime();
-    String last = stage.server.sql("SELECT coalesce(max(id), 0) FROM cenotaph.refusal").get(0);
-    soon()
-        .until(
-            () -> stage.server.sql("SELECT 1 FROM cenotaph.refusal WHERE id <= " + last).isEmpty());
-    return now;
   }
 
   /** Each erasure waits for writes to succeed first, so a store that stays closed fails the run. */
@@ -199,7 +187,6 @@ class PostgresFaultsTest {
   }
 
   private void judge() throws Exception {
-    awaitRefusalsShipped();
     Set<String> rows = Set.copyOf(stage.server.sql("SELECT body FROM notes"));
     soon().untilAsserted(() -> assertThat(history.violations(rows, audited())).isEmpty());
     assertThat(history.of(Kind.REFUSED).map(SqlHistory.Event::detail).distinct()).hasSize(3);

@@ -83,9 +83,9 @@ class PostgresTest {
           PostgresFence.UNVERIFIED, () -> PostgresFence.pass(client.store("bank"), "bo", app));
     }
     String id = cluster.erase("bo");
-    assertState(PostgresFence.UNVERIFIED, () -> sql(app, "INSERT INTO notes VALUES ('bo', 'x')"));
+    assertState(PostgresFence.UNRECORDED, () -> sql(app, "INSERT INTO notes VALUES ('bo', 'x')"));
     assertState(
-        PostgresFence.UNVERIFIED, () -> sql(app, "INSERT INTO notes VALUES ('no id', 'x')"));
+        PostgresFence.UNRECORDED, () -> sql(app, "INSERT INTO notes VALUES ('no id', 'x')"));
     assertState(PostgresFence.UNVERIFIED, () -> sql(app, Bank.count("bo")));
 
     stage.startAgent();

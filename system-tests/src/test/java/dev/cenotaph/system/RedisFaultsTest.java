@@ -3,6 +3,7 @@ package dev.cenotaph.system;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.cli.Cenotaph;
 import dev.cenotaph.client.CenotaphClient;
@@ -31,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
@@ -118,15 +120,29 @@ class RedisFaultsTest {
     complete(meanwhile);
 
     losingRows(() -> server.raw(Jedis::flushAll));
+    // With service between the two, so that the agent meets old data and then missing fences.
+    losingRows(this::restoreOldSnapshot);
+    eraseSome();
+    loseFences();
+    eraseSome();
+
+    // And with none, so that it meets old rows and no fences at once.
     losingRows(
         () -> {
-          server.backUp();
-          eraseSome();
-          server.restore();
+          restoreOldSnapshot();
+          loseFences();
         });
     eraseSome();
-    server.raw(redis -> redis.del("cenotaph:fences"));
+  }
+
+  private void restoreOldSnapshot() throws IOException {
+    server.backUp();
     eraseSome();
+    server.restore();
+  }
+
+  private void loseFences() {
+    server.raw(redis -> redis.del("cenotaph:fences"));
   }
 
   private void losingRows(Io.Action fault) throws IOException {
@@ -179,7 +195,8 @@ class RedisFaultsTest {
         app.write(Write.put(subject, 1, "known", ByteString.EMPTY), Duration.ZERO);
       } else if (outcome instanceof Outcome.Refused refused) {
         RefusalEvent event = refused.refusal();
-        history.add(Kind.REFUSED, subject, event.bootId() + "/" + event.sequence(), began);
+        Kind kind = outcome instanceof Outcome.Unverified ? Kind.UNVERIFIED : Kind.REFUSED;
+        history.add(kind, subject, event.bootId() + "/" + event.sequence(), began);
       } else {
         history.add(Kind.FAILED, subject, (barrier ? "behind a barrier: " : "") + outcome, began);
         Thread.sleep(50);
@@ -231,20 +248,22 @@ class RedisFaultsTest {
     for (Kind kind : Kind.values()) {
       System.out.println(kind + " " + history.of(kind).count());
     }
-    assertThat(List.of(Kind.REFUSED, Kind.READ_ROWS, Kind.HELD_ROWS, Kind.FAILED))
+    assertThat(List.of(Kind.REFUSED, Kind.UNVERIFIED, Kind.READ_ROWS, Kind.HELD_ROWS, Kind.FAILED))
         .allMatch(kind -> history.of(kind).findAny().isPresent());
   }
 
   /** Counts only the very events that apps were told of. */
   private Map<String, Long> audited() throws InterruptedException {
-    Set<String> told = Set.copyOf(history.of(Kind.REFUSED).map(event -> event.detail()).toList());
+    List<SqlHistory.Event> refused =
+        Stream.concat(history.of(Kind.REFUSED), history.of(Kind.UNVERIFIED)).toList();
+    Set<String> told = Set.copyOf(Lists.transform(refused, SqlHistory.Event::detail));
     Map<String, Long> events = new HashMap<>();
     try (CenotaphClient auditor = cluster.client(cluster.tokens.auditor())) {
-      for (int i = 0; i < erased.get(); i++) {
+      for (String subject : Set.copyOf(Lists.transform(refused, SqlHistory.Event::subject))) {
         auditor
             .authority()
             .refusals(
-                subject(i),
+                subject,
                 batch -> {
                   for (Refusal event : batch.getRefusalsList()) {
                     if (told.contains(batch.getBootId() + "/" + event.getSequence())) {

@@ -22,6 +22,8 @@ final class SqlHistory {
     /** A write that committed. Its detail is the row's unique text. */
     WROTE,
     REFUSED,
+    /** A write that a closed store refused, saying that this was on record. */
+    UNVERIFIED,
     /** A write or read that failed in any other way. Its detail is the SQLSTATE. */
     FAILED,
     /** An app's read returned rows. */
@@ -29,9 +31,7 @@ final class SqlHistory {
     /** A superuser found rows while the database was open. */
     HELD_ROWS,
     /** A restore undid the writes that were made in this time. */
-    WRITES_UNDONE,
-    /** A restore may have taken the refusals of this time before the agent had shipped them. */
-    REFUSALS_UNDONE
+    WRITES_UNDONE
   }
 
   record Event(Kind kind, String subject, String detail, long beganNanos, long endedNanos) {}
@@ -72,8 +72,7 @@ final class SqlHistory {
         .filter(outside(Kind.WRITES_UNDONE))
         .forEach(event -> found.add("a live row is lost: " + event));
     Map<String, Long> owed = new HashMap<>();
-    of(Kind.REFUSED)
-        .filter(outside(Kind.REFUSALS_UNDONE))
+    Stream.concat(of(Kind.REFUSED), of(Kind.UNVERIFIED))
         .forEach(event -> owed.merge(event.subject, 1L, Long::sum));
     owed.forEach(
         (subject, refusals) -> {
