@@ -1,10 +1,9 @@
 # Sourced by run and bench: a throw-away PostgreSQL server and cluster, removed again at exit.
-# PORT is the first of the 20 loopback ports that they use.
-set -euo pipefail
-
+# PORT is the first of the 20 loopback ports that they use, and POSTGRES_BIN picks another server.
 here=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+. "$here/../common.sh"
 cenotaph=$here/../../bin/cenotaph
-programs=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)
+programs=${POSTGRES_BIN:-$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)}
 if [[ ! -x $programs/initdb ]]; then
   echo "This needs PostgreSQL 15 or later: apt-get install postgresql" >&2
   exit 1
