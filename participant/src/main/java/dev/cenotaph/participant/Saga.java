@@ -195,7 +195,7 @@ final class Saga {
       while (due.size() < EXCEPTION_BATCH && isDue(exceptions.peek())) {
         due.add(exceptions.remove());
       }
-      run(stubborn, due);
+      run(stubborn, due, Positions.NONE);
     }
     if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
       save(List.of(), () -> {});
@@ -229,13 +229,7 @@ final class Saga {
     takenAt = taken.watermark() < fences.position() ? takenAt : loop.nanos();
     lane.worker.call(
         () -> ownErasures(positions),
-        sweeps -> {
-          Positions nothingToDo = positions.minus(Sweep.positionsOf(sweeps));
-          progress = progress.plus(nothingToDo);
-          unsaved = unsaved.plus(nothingToDo);
-          quarantine = quarantine.minus(nothingToDo);
-          run(lane, sweeps);
-        },
+        sweeps -> run(lane, sweeps, positions.minus(Sweep.positionsOf(sweeps))),
         error -> {
           throw new IllegalStateException("Cannot read or sync the fence log", error);
         });
@@ -247,17 +241,28 @@ final class Saga {
     return Sweep.owedBy(identity, fences, positions);
   }
 
-  private void run(Lane lane, List<Sweep> sweeps) {
+  /**
+   * The positions with nothing to do join the progress together with the sweeps between them. Alone
+   * they would be thousands of ranges, each a record on the authority.
+   */
+  private void run(Lane lane, List<Sweep> sweeps, Positions nothingToDo) {
     lane.busy = true;
     Runnable idle =
         () -> {
           lane.busy = false;
           changed.run();
         };
+    Runnable settle =
+        () -> {
+          progress = progress.plus(nothingToDo);
+          unsaved = unsaved.plus(nothingToDo);
+          quarantine = quarantine.minus(nothingToDo);
+          settle(sweeps, idle);
+        };
     if (sweeps.isEmpty()) {
-      idle.run();
+      settle.run();
     } else {
-      new SweepPass(tools, lane.worker, sweeps, () -> progress, () -> settle(sweeps, idle)).start();
+      new SweepPass(tools, lane.worker, sweeps, () -> progress, settle).start();
     }
   }
 

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /** Sets a cluster up for a run, through the same client and gate as the traffic. */
 public final class Preloader {
   private static final int CORES_PER_THREAD = 8;
-  private static final int ERASE_REQUESTS_IN_FLIGHT = 4;
+  private static final int ERASE_REQUESTS_IN_FLIGHT = 16;
   private static final int BYTES_IN_FLIGHT_PER_THREAD = 2 << 20;
   private static final int OVERHEAD_BYTES = 256;
 
