@@ -275,15 +275,18 @@ public final class View {
   }
 
   private StoreStatus status(Registration store) {
+    List<NodeState> shards =
+        completion.nodes().subList(store.getFirstNode(), store.getFirstNode() + store.getShards());
+    long end = store.hasRetired() ? store.getRetired().getPosition() : position();
+    long[] backlogs = Backlogs.of(shards, log, end);
     List<NodeStatus> nodes = new ArrayList<>();
     for (int shard = 0; shard < store.getShards(); shard++) {
-      NodeState node = completion.nodes().get(store.getFirstNode() + shard);
+      NodeState node = shards.get(shard);
       nodes.add(
           new NodeStatus(
               Registry.nodeName(store, shard),
               node.incarnation(),
-              (store.hasRetired() ? store.getRetired().getPosition() : position())
-                  - node.confirmed().size(),
+              backlogs[shard],
               node.lastReceiptAtMs(),
               node.kept().record()));
     }

@@ -36,6 +36,20 @@ class CompletionTest extends AuthorityFixture {
   }
 
   @Test
+  void aShardsBacklogLeavesOutTheOtherShardsErasures() {
+    long id = erase("a");
+    int owner = Ids.shard("a", 2);
+    assertThat(answer(authority.stores()).get(0).nodes())
+        .extracting(NodeStatus::backlog)
+        .containsExactly(1L - owner, (long) owner);
+
+    confirm(receipt("ledger-" + owner, id));
+    assertThat(answer(authority.stores()).get(0).nodes())
+        .extracting(NodeStatus::backlog)
+        .containsExactly(0L, 0L);
+  }
+
+  @Test
   void addsUpReportsOnceEachAndKeepsEveryRangesOwnTime() {
     List.of("a", "b", "c").forEach(this::erase);
     SweepReport.Builder report = SweepReport.newBuilder().setPosition(2).setRowsRemoved(5);
