@@ -24,9 +24,11 @@ final class PostgresEngine implements MirroredEngine {
       WHEN MATCHED AND f.position < added.position THEN UPDATE
       SET generation = greatest(f.generation, added.generation), position = added.position""";
 
+  /** One look-up for each subject: a hash index cannot serve "= ANY" without a bitmap scan. */
   private static final String NEWEST_FENCE =
-      "SELECT coalesce(max(position), 0) FROM (SELECT position FROM cenotaph.fence"
-          + " WHERE subject = ANY (?::text[]) OFFSET 0) f";
+      """
+      SELECT coalesce(max((SELECT position FROM cenotaph.fence WHERE subject = wanted)), 0)
+      FROM unnest(?::text[]) wanted""";
 
   private final Database.Link sweeps;
   private final Database.Link fences;

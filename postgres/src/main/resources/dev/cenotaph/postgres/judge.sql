@@ -176,7 +176,8 @@ BEGIN
       WHEN observed < expected THEN 'stale_generation'
       WHEN observed > expected THEN 'future_generation' END;
   ELSE
-    expected := coalesce((SELECT generation FROM cenotaph.fence f WHERE f.subject = admit.subject), 1);
+    expected := coalesce(
+      (SELECT generation FROM cenotaph.fence f WHERE f.subject = admit.subject COLLATE "C"), 1);
     reason := 'unverified';
   END IF;
   IF reason IS NULL OR cenotaph.sweeping() THEN

@@ -155,6 +155,18 @@ class FenceTest extends AttachedBank {
     assertThat(count("ann")).isEqualTo(62);
   }
 
+  /** A boundary, not a wish: a cursor is one statement, and it began before the erasure. */
+  @Test
+  void aCursorThatIsBeingReadGoesOnButANewOneMeetsTheFence() throws Exception {
+    sql(app, "BEGIN; DECLARE early CURSOR FOR SELECT id FROM payments WHERE customer = 'ann'");
+    sql(app, "FETCH 1 FROM early");
+    fence("ann", 2);
+    sql(app, "DECLARE late CURSOR FOR SELECT id FROM payments WHERE customer = 'ann'");
+
+    assertThat(sql(app, "FETCH 5 FROM early")).hasSize(5);
+    assertThat(sql(app, "FETCH 5 FROM late")).isEmpty();
+  }
+
   @Test
   void sweepWaitsForAWriteThatWasJudgedBeforeTheFence() throws Exception {
     fence("bo", 2);
@@ -203,6 +215,19 @@ class FenceTest extends AttachedBank {
             "ann STALE_GENERATION 3 1",
             "ann FUTURE_GENERATION 3 5",
             "ann MISSING_GENERATION 3 0");
+  }
+
+  /** As if the server's clock had stopped while the agent was cut off. */
+  @Test
+  void anAppThatHasPassedABarrierDoesNotTrustALeaseWithOlderFences() throws Exception {
+    Connection older = connect("app");
+    sql(older, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    assertFails("CE002", app, "SELECT cenotaph.require(1)");
+
+    fence("ann", 2);
+
+    sql(older, "SELECT cenotaph.require(1)");
+    assertFails("CE001", older, "INSERT INTO notes VALUES ('ann', 'x')");
   }
 
   @Test

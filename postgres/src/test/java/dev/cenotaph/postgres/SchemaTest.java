@@ -237,6 +237,20 @@ class SchemaTest extends AttachedBank {
   }
 
   @Test
+  void aSubjectWithItsOwnCollationIsJudgedByteForByte() throws Exception {
+    server.sql("CREATE TABLE odd (who varchar(9) COLLATE \"POSIX\"); GRANT ALL ON odd TO app");
+    new Attachment(with("public.odd", "who")).attach();
+    sql(app, "INSERT INTO odd VALUES ('cy'), ('Cy')");
+    fence("cy", 2);
+
+    assertFails("CE001", app, "INSERT INTO odd VALUES ('cy')");
+    assertThat(sweep("cy", 5)).isEqualTo(1);
+    assertThat(sql(app, "SELECT who FROM odd")).containsExactly("Cy");
+    store.engine().revoke();
+    assertFails("CE002", app, "INSERT INTO odd VALUES ('Cy')");
+  }
+
+  @Test
   void anExportPagesThroughEveryTableOnce() throws Exception {
     List<Row> rows = new ArrayList<>();
     String cursor = "";
