@@ -50,9 +50,9 @@ public final class AuthorityClient {
   private final Failover nodes;
   private final Completions completions;
 
-  AuthorityClient(Failover nodes, Ticker ticker) {
+  AuthorityClient(Failover nodes) {
     this.nodes = nodes;
-    completions = new Completions(nodes, ticker);
+    completions = new Completions(nodes);
   }
 
   /** Completes once the erasure is acknowledged. An erased subject gives its existing erasure. */

@@ -23,9 +23,9 @@ public final class CenotaphClient implements AutoCloseable {
   private final ClusterMap cluster;
   private final Function<NodeSpec, ManagedChannel> dial;
   private final ClientOptions options;
-  private final Ticker ticker;
   private final AuthorityClient authority;
   private final Map<String, StoreClient> stores = new ConcurrentHashMap<>();
+  private boolean closed;
 
   /** Each thread sends a value of over 1 MiB, so the nodes' byte budgets bound their number. */
   private final ExecutorService uploads =
@@ -46,9 +46,8 @@ public final class CenotaphClient implements AutoCloseable {
     this.cluster = cluster;
     this.dial = dial;
     this.options = options;
-    ticker = new Ticker(options.linger());
     List<Connection> nodes = cluster.authority().stream().map(this::connect).toList();
-    authority = new AuthorityClient(new Failover(nodes, ticker, options.deadline()), ticker);
+    authority = new AuthorityClient(new Failover(nodes, options.deadline()));
   }
 
   /** Throws {@link IllegalArgumentException} if the cluster has no such store. */
@@ -65,7 +64,7 @@ public final class CenotaphClient implements AutoCloseable {
   @Override
   public void close() {
     synchronized (this) {
-      ticker.close();
+      closed = true;
     }
     uploads.shutdown();
     stores.values().forEach(StoreClient::close);
@@ -73,20 +72,20 @@ public final class CenotaphClient implements AutoCloseable {
   }
 
   private synchronized StoreClient open(String name) {
-    checkState(!ticker.closed(), "The client is closed");
+    checkState(!closed, "The client is closed");
     return stores.computeIfAbsent(
         name,
         absent ->
             new StoreClient(
                 cluster.store(name),
                 cluster.nodesOf(name).stream()
-                    .map(node -> Shard.open(connect(node), ticker, options))
+                    .map(node -> Shard.open(connect(node), options))
                     .toList(),
                 options.deadline(),
                 uploads));
   }
 
   private Connection connect(NodeSpec node) {
-    return new Connection(node.name(), dial.apply(node), ticker);
+    return new Connection(node.name(), dial.apply(node));
   }
 }

@@ -21,13 +21,11 @@ final class Completions {
   private static final int OLD_WAIT_MS = 100;
 
   private final Failover authority;
-  private final Ticker ticker;
   private final Lane newIds = new Lane(MAX_NEW_POLLS, NEW_WAIT_MS);
   private final Lane oldIds = new Lane(1, OLD_WAIT_MS);
 
-  Completions(Failover authority, Ticker ticker) {
+  Completions(Failover authority) {
     this.authority = authority;
-    this.ticker = ticker;
   }
 
   CompletableFuture<Void> await(long id) {
@@ -55,7 +53,7 @@ final class Completions {
       if (!scheduled && !waiting.isEmpty() && polls < maxPolls) {
         scheduled = true;
         // The pause lets a caller's loop over many ids end up in one call.
-        ticker.after(Duration.ofMillis(1), this::pollWaiting);
+        authority.after(Duration.ofMillis(1), this::pollWaiting);
       }
     }
 
@@ -107,7 +105,7 @@ final class Completions {
     }
 
     private void failed(List<Waiter> waiters, Throwable failure) {
-      if (Futures.transientFailure(failure) && !ticker.closed()) {
+      if (Futures.transientFailure(failure) && !authority.closed()) {
         oldIds.add(waiters);
       } else {
         waiters.forEach(waiter -> waiter.complete().completeExceptionally(failure));

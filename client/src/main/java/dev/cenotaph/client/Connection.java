@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -31,13 +34,13 @@ final class Connection implements AutoCloseable {
 
   private final String node;
   private final ManagedChannel channel;
-  private final Ticker ticker;
+  private final ScheduledExecutorService thread;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
-  Connection(String node, ManagedChannel channel, Ticker ticker) {
+  Connection(String node, ManagedChannel channel) {
     this.node = node;
     this.channel = channel;
-    this.ticker = ticker;
+    thread = NetworkThread.of(channel);
   }
 
   String node() {
@@ -46,6 +49,20 @@ final class Connection implements AutoCloseable {
 
   ManagedChannel channel() {
     return channel;
+  }
+
+  /** The network thread that carries the connection. What runs on it must not block. */
+  ScheduledExecutorService thread() {
+    return thread;
+  }
+
+  /** The step runs even if the connection has closed, so that it can tell its caller. */
+  Future<?> after(Duration delay, Runnable step) {
+    return thread.schedule(step, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  boolean closed() {
+    return channel.isShutdown();
   }
 
   /** If the last attempt to connect failed, starts another now and returns true. */
@@ -87,7 +104,7 @@ final class Connection implements AutoCloseable {
           call.halfClose();
         };
     if (redial()) {
-      ticker.after(RECONNECT_GAP, start);
+      after(RECONNECT_GAP, start);
     } else {
       start.run();
     }

@@ -20,13 +20,11 @@ final class Failover implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMillis(200);
 
   private final List<Connection> nodes;
-  private final Ticker ticker;
   private final Duration deadline;
   private volatile int preferred;
 
-  Failover(List<Connection> nodes, Ticker ticker, Duration deadline) {
+  Failover(List<Connection> nodes, Duration deadline) {
     this.nodes = nodes;
-    this.ticker = ticker;
     this.deadline = deadline;
   }
 
@@ -41,6 +39,15 @@ final class Failover implements AutoCloseable {
   <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Connection.Sink<R> sink)
       throws IOException, InterruptedException {
     nodes.get(preferred).stream(method, request, deadline, sink);
+  }
+
+  /** Runs a step that must not block, even if the client has closed by then. */
+  Future<?> after(Duration delay, Runnable step) {
+    return nodes.get(preferred).after(delay, step);
+  }
+
+  boolean closed() {
+    return nodes.get(0).closed();
   }
 
   @Override
@@ -113,7 +120,7 @@ final class Failover implements AutoCloseable {
 
     private synchronized boolean retry(int failedNode) {
       asking.remove(failedNode);
-      if (ticker.closed() || endNanos - System.nanoTime() <= Connection.RECONNECT_GAP.toNanos()) {
+      if (closed() || endNanos - System.nanoTime() <= Connection.RECONNECT_GAP.toNanos()) {
         cancelTimer();
         return false;
       }
@@ -123,7 +130,7 @@ final class Failover implements AutoCloseable {
 
     private synchronized void askNextAfter(Duration delay) {
       cancelTimer();
-      timer = ticker.after(delay, this::askNext);
+      timer = after(delay, this::askNext);
     }
 
     private synchronized void cancelTimer() {

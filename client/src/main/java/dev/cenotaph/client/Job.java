@@ -103,8 +103,9 @@ public final class Job {
   private void attempt(
       StoreClient store, Write write, long backoffMs, CompletableFuture<Void> accepted) {
     Consumer<Outcome> watcher = options.listener().sending(store.name(), write);
-    store
-        .tryWrite(write)
+    CompletableFuture<Outcome> answered = new CompletableFuture<>();
+    store.tryWrite(write, false, answered::complete);
+    answered
         .thenAcceptAsync(
             outcome -> {
               watcher.accept(outcome);

@@ -10,12 +10,14 @@ final class PendingWrite {
   private static final Logger LOG = LoggerFactory.getLogger(PendingWrite.class);
 
   final Write write;
+  final boolean urgent;
   final long queuedAtNanos = System.nanoTime();
   private final Consumer<Outcome> callback;
   private Outcome outcome = Outcomes.ACCEPTED;
 
-  PendingWrite(Write write, Consumer<Outcome> callback) {
+  PendingWrite(Write write, boolean urgent, Consumer<Outcome> callback) {
     this.write = write;
+    this.urgent = urgent;
     this.callback = callback;
   }
 

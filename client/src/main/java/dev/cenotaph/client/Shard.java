@@ -2,11 +2,9 @@ package dev.cenotaph.client;
 
 /** All that a client keeps for one store node. */
 record Shard(Connection connection, Budget budget, WriteStream writes) {
-  static Shard open(Connection connection, Ticker ticker, ClientOptions options) {
+  static Shard open(Connection connection, ClientOptions options) {
     Budget budget = new Budget(options);
-    WriteStream writes = new WriteStream(connection, budget, ticker, options);
-    ticker.add(writes::tick);
-    return new Shard(connection, budget, writes);
+    return new Shard(connection, budget, new WriteStream(connection, budget, options));
   }
 
   void close() {

@@ -78,7 +78,7 @@ public final class StoreClient {
     if (valid(write, outcome::complete)) {
       Shard shard = owner(write.subject());
       shard.budget().acquire(write.bytes());
-      send(shard, new PendingWrite(write, outcome::complete));
+      send(shard, new PendingWrite(write, true, outcome::complete));
     }
     return outcome;
   }
@@ -92,12 +92,17 @@ public final class StoreClient {
 
   /** Like {@link #tryWrite(Write)}. The callback runs exactly once, perhaps before this returns. */
   public void tryWrite(Write write, Consumer<Outcome> callback) {
+    tryWrite(write, true, callback);
+  }
+
+  /** A write that is not urgent may wait a linger, to share a message with others. */
+  void tryWrite(Write write, boolean urgent, Consumer<Outcome> callback) {
     if (!valid(write, callback)) {
       return;
     }
     Shard shard = owner(write.subject());
     if (shard.budget().tryAcquire(write.bytes())) {
-      send(shard, new PendingWrite(write, callback));
+      send(shard, new PendingWrite(write, urgent, callback));
     } else {
       callback.accept(NO_ROOM);
     }
@@ -221,7 +226,7 @@ public final class StoreClient {
   }
 
   boolean closed() {
-    return shards.get(0).connection().channel().isShutdown();
+    return shards.get(0).connection().closed();
   }
 
   void close() {

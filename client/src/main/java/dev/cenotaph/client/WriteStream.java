@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
  * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
  * worth sending, or for the linger to pass, whichever is first. To a node that says it is crowded,
- * a client whose writes overlap sends only once a linger, on the ticker's beat.
+ * a client whose writes overlap sends only once a linger, on the ticker's beat. So do workers'
+ * results, which no person waits for.
  *
  * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
  * the writes still queued here safe to retry. Callbacks run with no lock held.
@@ -42,6 +43,7 @@ final class WriteStream {
   private final Outcome timedOut;
   private final Deque<PendingWrite> queue = new ArrayDeque<>();
   private long queuedBytes;
+  private int queuedUrgent;
   private @Nullable Call call;
   private long reopenAtNanos = System.nanoTime();
   private Outcome unsent;
@@ -50,10 +52,10 @@ final class WriteStream {
   private long overlapUntilNanos = System.nanoTime();
   private boolean closed;
 
-  WriteStream(Connection connection, Budget budget, Ticker ticker, ClientOptions options) {
+  WriteStream(Connection connection, Budget budget, ClientOptions options) {
     this.connection = connection;
     this.budget = budget;
-    this.ticker = ticker;
+    ticker = new Ticker(connection.thread(), options.linger(), this::tick);
     lingerNanos = options.linger().toNanos();
     deadlineNanos = options.deadline().toNanos();
     timedOut = new Outcome.Unknown(connection.node() + " did not answer in time");
@@ -68,7 +70,7 @@ final class WriteStream {
   }
 
   /** Ends overdue writes and sends lingering ones. Returns whether any write is left. */
-  boolean tick() {
+  private boolean tick() {
     List<PendingWrite> ended = new ArrayList<>();
     boolean busy;
     Call opening;
@@ -109,6 +111,7 @@ final class WriteStream {
       }
       queue.add(pending);
       queuedBytes += pending.write.bytes();
+      queuedUrgent += pending.urgent ? 1 : 0;
       opening = advance(pending.queuedAtNanos);
     }
     open(opening);
@@ -148,12 +151,11 @@ final class WriteStream {
       WriteBatch.Builder batch = WriteBatch.newBuilder();
       int bytes = 0;
       while (!queue.isEmpty() && writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES) {
-        PendingWrite pending = queue.remove();
+        PendingWrite pending = dequeue();
         writes.add(pending);
         batch.addWrites(pending.write.toMessage());
         bytes += pending.write.bytes();
       }
-      queuedBytes -= bytes;
       batch.setFirstId(on.sent.add(writes.toArray(PendingWrite[]::new), nowNanos));
       on.rpc.sendMessage(batch.build());
     }
@@ -163,7 +165,7 @@ final class WriteStream {
     if (queue.isEmpty()) {
       return false;
     }
-    if (crowded && nowNanos - overlapUntilNanos < 0) {
+    if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
       return queue.size() >= WORTHWHILE_WHEN_CROWDED
           || (ticking && on.sent.silentBatches(MAX_LINGERS) < 2)
           || (ticking && lingered(on, nowNanos - queue.element().queuedAtNanos));
@@ -182,10 +184,15 @@ final class WriteStream {
 
   private void expireQueued(long queuedByNanos, Outcome outcome, List<PendingWrite> ended) {
     while (!queue.isEmpty() && queue.element().queuedAtNanos - queuedByNanos <= 0) {
-      PendingWrite pending = queue.remove();
-      queuedBytes -= pending.write.bytes();
-      ended.add(pending.ending(outcome));
+      ended.add(dequeue().ending(outcome));
     }
+  }
+
+  private PendingWrite dequeue() {
+    PendingWrite pending = queue.remove();
+    queuedBytes -= pending.write.bytes();
+    queuedUrgent -= pending.urgent ? 1 : 0;
+    return pending;
   }
 
   /** One life of the stream. */

@@ -25,8 +25,13 @@ final class AuditShipper {
   private static final int BATCH_EVENTS = 4096;
   private static final int BATCHES_IN_FLIGHT = 2;
 
-  /** Each shipment costs a Raft commit, so a trickle of refusals goes no more often than this. */
-  private static final Duration REST = Duration.ofMillis(50);
+  /**
+   * Each shipment costs a Raft commit, so a trickle of refusals is gathered. The rest after one
+   * grows with its events, which spares a lone caller that sends its next when it is answered.
+   */
+  private static final Duration REST_PER_EVENT = Duration.ofMillis(40);
+
+  private static final int EVENTS_OF_LONGEST_REST = 5;
 
   private static final int WORTHWHILE_EVENTS = 256;
 
@@ -73,7 +78,7 @@ final class AuditShipper {
 
   void flush() {
     while (inFlight < BATCHES_IN_FLIGHT && toShip.size() >= (resting ? WORTHWHILE_EVENTS : 1)) {
-      rest();
+      rest(REST_PER_EVENT.multipliedBy(Math.min(toShip.size(), EVENTS_OF_LONGEST_REST)));
       new Shipment(take(toShip)).send();
     }
     while (!toSpool.isEmpty()) {
@@ -102,11 +107,11 @@ final class AuditShipper {
     }
   }
 
-  private void rest() {
+  private void rest(Duration length) {
     if (!resting) {
       resting = true;
       loop.schedule(
-          REST,
+          length,
           () -> {
             resting = false;
             flush();

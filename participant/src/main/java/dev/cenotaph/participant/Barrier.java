@@ -39,7 +39,7 @@ final class Barrier {
   private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
 
   /** A round sent only to a majority is followed by one to all if it has not passed by then. */
-  private static final long HEDGE_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long HEDGE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** A lone caller gains nothing by waiting, so its rounds may come this many times as often. */
   private static final int HASTE_WHEN_ALONE = 16;

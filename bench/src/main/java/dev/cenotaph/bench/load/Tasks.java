@@ -23,6 +23,7 @@ public final class Tasks implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final long RETRY_GAP_US = 100_000;
+  private static final long TIMER_STEP_US = 1000;
   private static final long POLL_MS = 5;
 
   private final ExecutorService threads = Executors.newCachedThreadPool(named("bench-%d"));
@@ -57,9 +58,11 @@ public final class Tasks implements AutoCloseable {
 
   /** Runs a short step, which must not block, after a delay. */
   public void after(long delayUs, Runnable step) {
+    // Steps that fall due close together share a wake-up.
+    long dueUs = System.nanoTime() / 1000 + delayUs;
     timer.schedule(
         () -> watch(CompletableFuture.runAsync(step, Runnable::run)),
-        delayUs,
+        delayUs + Math.floorMod(-dueUs, TIMER_STEP_US),
         TimeUnit.MICROSECONDS);
   }
 

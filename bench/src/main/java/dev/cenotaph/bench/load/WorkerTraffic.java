@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
@@ -63,8 +62,7 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
       if (count > 0) {
         WorkerTraffic traffic = new WorkerTraffic(run, clients, writer, queues[i]);
         WorkerOptions options =
-            new WorkerOptions(
-                count * slice.count(), visibility, ForkJoinPool.commonPool(), traffic);
+            new WorkerOptions(count * slice.count(), visibility, Runnable::run, traffic);
         StoreClient queue = clients.store(traffic.client(), queues[i]);
         started.add(
             Workers.start(queue, shard -> slice.reaches(shard, queue.shards()), options, traffic));

@@ -27,6 +27,10 @@ final class FrameChannel extends ManagedChannel {
     this.target = target;
   }
 
+  EventLoop loop() {
+    return loop;
+  }
+
   @Override
   public synchronized <Q, R> ClientCall<Q, R> newCall(
       MethodDescriptor<Q, R> method, CallOptions options) {

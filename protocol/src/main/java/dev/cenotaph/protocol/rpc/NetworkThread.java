@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -41,6 +42,13 @@ public final class NetworkThread {
   /** The network thread that is running a call's handler. Sending from it wakes no other. */
   public static Executor current() {
     return Objects.requireNonNull(ThreadExecutorMap.currentExecutor(), "Not a network thread");
+  }
+
+  /**
+   * The thread that carries a channel's frames, or else any of the JVM's. It must not be stopped.
+   */
+  public static ScheduledExecutorService of(ManagedChannel channel) {
+    return channel instanceof FrameChannel frames ? frames.loop() : SHARED.next();
   }
 
   public ScheduledExecutorService executor() {

@@ -1,7 +1,6 @@
 package dev.cenotaph.store.data;
 
 import com.google.common.base.Ascii;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
@@ -27,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +43,10 @@ public final class Session implements Closeable {
   private final Parts parts;
   private final JournaledEngine engine;
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
-  private final ExecutorService readers =
-      Executors.newFixedThreadPool(
-          READERS, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("read-%d").build());
+
+  /** This kind of pool wakes the thread that ran last, whose caches are the warmest. */
+  private final ExecutorService readers = new ForkJoinPool(READERS, Session::reader, null, true);
+
   private final Map<Long, CompletableFuture<?>> reading = new ConcurrentHashMap<>();
   private final AtomicLong readCount = new AtomicLong();
   private final @Nullable JobDispatch jobs;
@@ -143,6 +144,12 @@ public final class Session implements Closeable {
       abandon(result);
     }
     return result;
+  }
+
+  private static ForkJoinWorkerThread reader(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setName("read");
+    return thread;
   }
 
   private static void abandon(CompletableFuture<?> read) {

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * replicas, and a slow one holds no memory here.
  */
 record LogFeed(Term term, WriteLog log, Outbound<LogPiece> out) {
-  private static final Duration POLL = Duration.ofMillis(10);
-  private static final int POLLS_PER_HEARTBEAT = 50;
+  private static final Duration POLL = Duration.ofMillis(25);
+  private static final int POLLS_PER_HEARTBEAT = 20;
 
   void run(LogMarker from) throws IOException {
     switch (log.fit(from)) {
