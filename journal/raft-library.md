@@ -33,11 +33,13 @@ These come from reading its source; only the last was seen to happen.
 | Purge | Up to the slowest member, so a dead one fills the disk; or up to the snapshot, so a slightly slow one needs all of it. | Up to the snapshot before the last. |
 | Folders | Never synced (strace). | Synced at a new segment, term or vote. |
 
+`library-review.md` has what a second reading added, and why the metadata entries are now off.
+
 ## Settings
 
 - **Election timeout 300-600 ms.** The spike's failover was 0.41 s at 150-300 and 1.35 s at 500-1000.
   A follower sleeps a whole timeout before it looks, so failover can take twice the timeout.
-- **No wait between appends.** A commit reaches a follower's machine in two appends. In the spike,
+- **No wait between appends.** A commit reaches a follower's machine in two messages. In the spike,
   0 ms gave a p50 of 1.6 ms against 2.4, and 7,800 commits/s against 16,800. Latency matters more here.
 - **Step-down wait 1 s, not 10.** The leader that stepped down may hold the only log that can win.
 - **Retries every 100 ms.** A follower that had been down caught up in 0.4-0.6 s, not 2.7-8.1 (spike).

@@ -138,8 +138,7 @@ final class Member implements Group, AutoCloseable {
     if (!standing.getLeads()) {
       return CompletableFuture.completedFuture(standing.build());
     }
-    // The commit index itself often names one of Ratis's own entries, and followers learn only
-    // at the next heartbeat that such an entry is committed.
+    // The commit index itself may name one of Ratis's own entries, which no read needs.
     return applied
         .reach(running.commitIndex())
         .thenApply(reached -> standing.setReadIndex(applied.commandIndex()).build());

@@ -8,7 +8,9 @@ import dev.cenotaph.core.Io;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -37,6 +39,7 @@ final class RatisMachine extends BaseStateMachine {
   private final Snapshots snapshots;
   private final LogFolder logFolder;
   private final Applied applied;
+  private final List<Runnable> commitWatchers = new CopyOnWriteArrayList<>();
   private volatile boolean installing;
   private volatile boolean closing;
 
@@ -80,6 +83,12 @@ final class RatisMachine extends BaseStateMachine {
     }
   }
 
+  /** Runs a quick task before each committed entry is applied, until the result is run. */
+  Runnable watchCommits(Runnable task) {
+    commitWatchers.add(task);
+    return () -> commitWatchers.remove(task);
+  }
+
   void load() throws IOException {
     lastSnapshot = snapshots.load(machine);
     commandsSinceSnapshot = 0;
@@ -90,6 +99,7 @@ final class RatisMachine extends BaseStateMachine {
 
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    commitWatchers.forEach(Runnable::run);
     LogEntryProto entry = transaction.getLogEntry();
     ByteString command = bytes(entry.getStateMachineLogEntry().getLogData());
     CompletableFuture<Message> answer = new CompletableFuture<>();
@@ -105,6 +115,7 @@ final class RatisMachine extends BaseStateMachine {
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
+    commitWatchers.forEach(Runnable::run);
     super.notifyTermIndexUpdated(term, index);
     applied.advance(new LogPosition(term, index));
   }

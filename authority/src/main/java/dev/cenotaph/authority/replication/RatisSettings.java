@@ -65,7 +65,7 @@ final class RatisSettings {
     GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf(ENTRY_BYTES + (2 << 20)));
     // By default a member that was down for a while waits up to five seconds to hear again.
     Log.Appender.setRetryPolicy(properties, "1ms,10,100ms,1000000000");
-    // A commit takes two appends to reach a follower's machine, and each would wait this long.
+    // A commit takes two messages to reach a follower's machine, and each would wait this long.
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
   }
@@ -91,6 +91,8 @@ final class RatisSettings {
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
     // Composed appends reach the log later, on another thread, where a vote can overtake them.
     Log.setAppendEntriesComposeEnabled(properties, false);
+    // The Appender tells followers of commits, and a member that starts must hear a leader anyway.
+    Log.setLogMetadataEnabled(properties, false);
     // A dead member must not keep the log from being purged.
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);

@@ -1,10 +1,7 @@
 package dev.cenotaph.authority.replication;
 
-import java.io.IOException;
-import java.time.Duration;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -12,11 +9,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
-/**
- * Ratis's gRPC transport, but with a leader that believes a follower which says it has lost
- * entries. The stock leader never sends an acknowledged entry again, so a follower with an old disk
- * stays behind until the next election. Ratis creates this class by its name.
- */
+/** Ratis's gRPC transport, with our {@link Appender}. Ratis creates this class by its name. */
 public final class RatisTransport implements RpcType {
   @Override
   public String name() {
@@ -29,37 +22,8 @@ public final class RatisTransport implements RpcType {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        return new RewindingAppender(server, leader, follower);
+        return new Appender(server, leader, follower);
       }
     };
-  }
-
-  private static final class RewindingAppender extends GrpcLogAppender {
-    RewindingAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-      super(server, leader, follower);
-    }
-
-    @Override
-    public void run() throws IOException {
-      try (Redialler ignored =
-          new Redialler(
-              "redial-" + getFollowerId(),
-              Redialler.PATIENCE,
-              this::silence,
-              () -> getServerRpc().getProxies().resetProxy(getFollowerId()))) {
-        super.run();
-      }
-    }
-
-    private Duration silence() {
-      return Duration.ofMillis(getFollower().getLastRpcResponseTime().elapsedTimeMs());
-    }
-
-    @Override
-    protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
-      return replyNextIndex <= getFollower().getMatchIndex() && replyNextIndex != requestFirstIndex
-          ? replyNextIndex
-          : super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
-    }
   }
 }
