@@ -27,7 +27,7 @@ final class Lines {
   /** The next line without its line feed, or null at the end. */
   byte @Nullable [] next() throws IOException {
     number++;
-    ByteArrayOutputStream line = new ByteArrayOutputStream(512);
+    ByteArrayOutputStream line = new ByteArrayOutputStream(0);
     while (line.size() <= MAX_LINE_BYTES) {
       for (int at = start; at < end; at++) {
         if (buffer[at] == '\n') {

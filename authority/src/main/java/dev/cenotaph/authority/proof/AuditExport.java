@@ -16,7 +16,6 @@ import dev.cenotaph.proof.ExportCheck.Point;
 import dev.cenotaph.proof.Kind;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
@@ -29,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AuditExport implements Handler {
   private static final int MAX_AT_ONCE = 4;
+  private static final int PIECE_ENTRIES = 5000;
 
   private record Header(
       String cluster, String by, @Nullable String at, Point after, long checkpoint, String hash) {}
@@ -81,29 +81,37 @@ final class AuditExport implements Handler {
             end.hash());
     byte[] signed = keys.signer().sign(Kind.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
     context.contentType("application/x-ndjson");
-    OutputStream out = new BufferedOutputStream(context.res().getOutputStream(), 1 << 16);
+    OutputStream out = context.res().getOutputStream();
     writeLine(signed, out);
-    for (Checkpoint at = start; at.getNumber() < end.checkpoint(); ) {
-      at = copyStretchAfter(at, out);
+    try (Pieces pieces = new Pieces(out)) {
+      for (Checkpoint at = start; at.getNumber() < end.checkpoint(); ) {
+        at = addStretchAfter(at, pieces);
+      }
+      pieces.finish();
     }
-    out.flush();
   }
 
-  private Checkpoint copyStretchAfter(Checkpoint previous, OutputStream out) {
+  private Checkpoint addStretchAfter(Checkpoint previous, Pieces pieces) throws IOException {
     Checkpoint next = checkpointAfter(previous.getNumber());
     for (Log log : Log.values()) {
-      long through = log.sealedBy(next);
-      long reached =
-          trail.visit(log, log.sealedBy(previous), through, entry -> writeLine(entry.line(), out));
-      checkState(
-          reached == through,
-          "The %s log ends at %s, but was signed through %s",
-          log.label,
-          reached,
-          through);
+      for (long at = log.sealedBy(previous); at < log.sealedBy(next); at += PIECE_ENTRIES) {
+        long after = at;
+        pieces.add(
+            out -> copy(log, after, Math.min(after + PIECE_ENTRIES, log.sealedBy(next)), out));
+      }
     }
-    writeLine(next.getSigned().toByteArray(), out);
+    pieces.add(out -> writeLine(next.getSigned().toByteArray(), out));
     return next;
+  }
+
+  private void copy(Log log, long after, long through, OutputStream out) {
+    long reached = trail.visit(log, after, through, entry -> writeLine(entry.line(), out));
+    checkState(
+        reached == through,
+        "The %s log ends at %s, but was signed through %s",
+        log.label,
+        reached,
+        through);
   }
 
   private Checkpoint checkpointAfter(long number) {

@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -142,6 +145,22 @@ final class ScriptedStore implements Store {
   @Override
   public StoreStatus status() {
     return new StoreStatus(null, null, 7, 7, 1, 0, 0, 0);
+  }
+
+  void deleteReplacedFiles() {
+    Tombstones none =
+        new Tombstones() {
+          @Override
+          public long latest(String subject) {
+            return 0;
+          }
+
+          @Override
+          public long position() {
+            return 0;
+          }
+        };
+    Io.run(() -> engine.purge(new Purge(0, none, Throttle.NONE)));
   }
 
   void apply(Change change) {

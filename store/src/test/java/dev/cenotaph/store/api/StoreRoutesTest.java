@@ -160,8 +160,10 @@ class StoreRoutesTest {
     put(ROWS + "/k", ApiFixture.randomBytes(2_000_000));
     AtomicLong offset = new AtomicLong(1);
     node.store.afterRead =
-        () ->
-            node.store.apply(new Change.Put(offset.incrementAndGet(), "ann", 1, "k", Value.EMPTY));
+        () -> {
+          node.store.apply(new Change.Put(offset.incrementAndGet(), "ann", 1, "k", Value.EMPTY));
+          node.store.deleteReplacedFiles();
+        };
 
     JsonNode items = json(call("GET", ROWS, WRITER)).get("items");
 
