@@ -13,21 +13,26 @@ import dev.cenotaph.proof.NotProvenException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Verifies a sample of certificates and the whole audit export, and records what they say. */
 public record Proofs(Run run, Operator operator, Consumer<String> log) {
   private static final int SAMPLE = 100;
+  private static final int AT_ONCE = 8;
 
   /** Call it after the audit log has been read, so that the proofs cover all that it held. */
   public void collect(List<Erasure> erasures, long auditEvents) throws InterruptedException {
     List<Erasure> complete = erasures.stream().filter(e -> e.completeUs != Event.NEVER).toList();
     int sample = Math.min(SAMPLE, complete.size());
+    Throttle throttle = new Throttle(run.tasks, AT_ONCE);
     for (int i = 0; i < sample; i++) {
       int subject = complete.get(i * (complete.size() / sample)).target.subject();
-      insist("fetch a certificate", () -> run.history.add(certificate(subject)));
+      throttle.submit(
+          () -> insist("fetch a certificate", () -> run.history.add(certificate(subject))));
     }
-    insist("export the audit trail", () -> run.history.add(export(auditEvents)));
+    run.tasks.await(insist("export the audit trail", () -> run.history.add(export(auditEvents))));
+    throttle.drain();
   }
 
   private Certified certificate(int subject) throws IOException {
@@ -65,7 +70,7 @@ public record Proofs(Run run, Operator operator, Consumer<String> log) {
     return KeyRing.fromPem(operator.publicKey());
   }
 
-  private void insist(String what, Tasks.Task task) throws InterruptedException {
-    run.tasks.await(run.tasks.insist(what, () -> run.tasks.attempt(task)));
+  private CompletableFuture<Void> insist(String what, Tasks.Task task) {
+    return run.tasks.insist(what, () -> run.tasks.attempt(task));
   }
 }
