@@ -22,6 +22,7 @@ final class MemoryIndex implements Index {
   private static final int RUN_LONGS = 8;
 
   private static final int NONE = -1;
+  private static final int ENTRIES_AT_ONCE = 64;
 
   /** Open addressing. A slot holds half the hash and one more than the subject's latest run. */
   private long[] slots = new long[64];
@@ -35,24 +36,70 @@ final class MemoryIndex implements Index {
 
   private final PagedLongs marks = new PagedLongs();
 
-  synchronized void add(byte[] subject, long generation, long offset, long place) {
+  private final List<Entry> pending = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private long touched;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Entry(byte[] subject, long hash, long generation, long offset, long place) {}
+
+  /** The record can be found after the next {@link #settle}. One thread may call. */
+  void add(byte[] subject, long generation, long offset, long place) {
+    pending.add(new Entry(subject, Index.hash(subject), generation, offset, place));
+    if (pending.size() == ENTRIES_AT_ONCE) {
+      settle();
+    }
+  }
+
+  synchronized void settle() {
+    touched = prefetch();
+    pending.forEach(this::insert);
+    pending.clear();
+  }
+
+  /**
+   * An insert misses the processor's cache at the slot, then at the run, and then at the name and
+   * the places. Here each of those steps has all its misses under way at once.
+   */
+  private long prefetch() {
+    int[] found = new int[pending.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = runIn((int) pending.get(i).hash() & (slots.length - 1));
+    }
+    long sum = 0;
+    for (int run : found) {
+      sum += run == NONE ? 0 : field(run, HASH) + field(run, EARLIER_RUN);
+    }
+    for (int run : found) {
+      if (run != NONE) {
+        int lastPlace = (int) (field(run, PLACES_AT) + field(run, SIZE) - 1);
+        sum += names[(int) field(run, NAME_AT)] + places.get(lastPlace);
+      }
+    }
+    return sum;
+  }
+
+  private void insert(Entry entry) {
     if (2 * runCount() >= slots.length) {
       doubleSlots();
     }
-    long hash = Index.hash(subject);
+    long hash = entry.hash();
+    byte[] subject = entry.subject();
+    long place = entry.place();
     int slot = (int) hash & (slots.length - 1);
     while (slots[slot] != 0 && !(tagged(slot, hash) && named(runIn(slot), subject))) {
       slot = (slot + 1) & (slots.length - 1);
     }
     int run = runIn(slot);
-    if (run == NONE || field(run, GENERATION) != generation) {
-      run = startRun(hash, subject, generation, run);
+    if (run == NONE || field(run, GENERATION) != entry.generation()) {
+      run = startRun(hash, subject, entry.generation(), run);
       slots[slot] = hash << Integer.SIZE | (run + 1);
     }
     extend(run, place);
     if (Place.ordinal(place) % ROWS_PER_MARK == 0) {
       int at = marks.grow(2);
-      marks.set(at, offset);
+      marks.set(at, entry.offset());
       marks.set(at + 1, place);
     }
   }
@@ -81,16 +128,18 @@ final class MemoryIndex implements Index {
     return IntStream.range(0, marks.length()).mapToLong(marks::get).toArray();
   }
 
-  /** Runs are numbered in the order in which they began. */
-  synchronized int runCount() {
+  /**
+   * Runs are numbered in the order in which they began. Without the lock, only once adding ends.
+   */
+  int runCount() {
     return runs.length() / RUN_LONGS;
   }
 
-  synchronized long hash(int run) {
+  long hash(int run) {
     return field(run, HASH);
   }
 
-  synchronized Run run(int run) {
+  Run run(int run) {
     return new Slice(places, (int) field(run, PLACES_AT), (int) field(run, SIZE));
   }
 

@@ -7,8 +7,8 @@ import java.util.Arrays;
  * thread writes. Another may read an element once it has synchronized with that write.
  */
 final class PagedLongs {
-  private static final int PAGE_BITS = 14;
-  private static final int PAGE_LONGS = 1 << PAGE_BITS;
+  /** A page just fills one of G1's smallest regions, so no collection copies it. */
+  private static final int PAGE_LONGS = (1 << 17) - 8;
 
   private volatile long[][] pages = new long[0][];
   private int length;
@@ -29,10 +29,10 @@ final class PagedLongs {
   }
 
   long get(int i) {
-    return pages[i >>> PAGE_BITS][i % PAGE_LONGS];
+    return pages[i / PAGE_LONGS][i % PAGE_LONGS];
   }
 
   void set(int i, long value) {
-    pages[i >>> PAGE_BITS][i % PAGE_LONGS] = value;
+    pages[i / PAGE_LONGS][i % PAGE_LONGS] = value;
   }
 }

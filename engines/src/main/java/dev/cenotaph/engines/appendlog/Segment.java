@@ -95,6 +95,7 @@ final class Segment implements Closeable {
         byte[] subject = records.subject().getBytes(ISO_8859_1);
         segment.indexNext(subject, records.generation(), records.offset(), records.length());
       }
+      ((MemoryIndex) segment.index).settle();
       return segment;
     } catch (IOException e) {
       file.close();
@@ -151,6 +152,7 @@ final class Segment implements Closeable {
   void write(ByteBuffer buffer) throws IOException {
     file.write(Place.position(end), buffer.flip());
     buffer.clear();
+    ((MemoryIndex) index).settle();
     end = next;
   }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 
 /**
  * The log's folder: appends to the last segment, seals full ones in the background, and saves the
@@ -33,6 +34,9 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  */
 final class Segments implements Closeable {
   private static final int MAX_BYTES = 256 << 20;
+
+  /** A snapshot seals a larger last segment, to link it instead of copying it. */
+  private static final int MAX_COPIED_BYTES = 16 << 20;
 
   private final Path folder;
   private final int maxRows;
@@ -144,14 +148,7 @@ final class Segments implements Closeable {
 
   /** Returns the sealed segments, which by then hold every record that had been removed. */
   List<Segment> sealRemovals() throws IOException {
-    View now =
-        writing(
-            () -> {
-              if (!all().isEmpty() && last().hasRemovals()) {
-                roll(lastOffset() + 1);
-              }
-              return view;
-            });
+    View now = rollIf(Segment::hasRemovals);
     now.awaitSealed();
     return now.segments().subList(0, Math.max(0, now.segments().size() - 1));
   }
@@ -189,7 +186,7 @@ final class Segments implements Closeable {
 
   /** Flushes first, or a crash could reopen a linked segment as the last one and cut it short. */
   synchronized void snapshot(Path copy) throws IOException {
-    View saved = view;
+    View saved = rollIf(last -> Place.position(last.end()) >= MAX_COPIED_BYTES);
     List<Segment.State> states = save(saved);
     DurableFiles.createFolder(copy);
     for (Segment segment : saved.segments()) {
@@ -209,6 +206,17 @@ final class Segments implements Closeable {
       all().forEach(closer::register);
       replaced.forEach(closer::register);
     }
+  }
+
+  /** Starts a new segment if the last one passes the test. */
+  private View rollIf(Predicate<Segment> test) throws IOException {
+    return writing(
+        () -> {
+          if (!all().isEmpty() && test.test(last())) {
+            roll(lastOffset() + 1);
+          }
+          return view;
+        });
   }
 
   private static <T> T holding(Lock lock, Io.Call<T> work) throws IOException {

@@ -41,7 +41,7 @@ public final class KeyValueEngine implements RowEngine {
     rows = rocks.table(ROWS);
     batch = rocks.newBatch();
     sweeper = new Sweeper(rows, batch, entry -> {});
-    staging = new Staging(rows, rocks.newBatch());
+    staging = new Staging(rows.newEncodedBatch());
   }
 
   @Override
@@ -114,7 +114,6 @@ public final class KeyValueEngine implements RowEngine {
   public void close() {
     rocks.close();
     batch.close();
-    staging.close();
   }
 
   private <T> T reading(List<String> subjects, Rocks.Work<T> work) throws IOException {

@@ -18,7 +18,7 @@ import org.rocksdb.RocksDBException;
  * <p>Nothing reads the changes here: whoever is about to read the table first writes out those that
  * concern it. A subject's changes keep their order. Thread-safe, inside {@link Rocks#call}.
  */
-final class Staging implements AutoCloseable {
+final class Staging {
   /** A bin takes a range of subjects' hashes, and so of keys. */
   private static final int BIN_BITS = 7;
 
@@ -28,25 +28,20 @@ final class Staging implements AutoCloseable {
   /** The low bits of a slot, which say where in the bin its change is. The rest is hash. */
   private static final long POSITION_MASK = BIN_BYTES - 1;
 
-  private static final int LENGTHS_BYTES = 2 * Integer.BYTES;
-  private static final int DELETION = -1;
-
   /** Fair, or a flush that goes from bin to bin would keep the engine loop out until its end. */
   private final Lock lock = new ReentrantLock(true);
 
-  private final Table table;
-  private final Batch batch;
+  private final EncodedBatch batch;
   private final List<Bin> bins = Stream.generate(Bin::new).limit(1 << BIN_BITS).toList();
 
-  /** A change is the lengths of its key and value, and then both. */
+  /** A change is its length and then its record for the batch. */
   private static final class Bin {
     ByteBuffer changes = ByteBuffer.allocate(0);
     long[] slots = new long[16];
     int size;
   }
 
-  Staging(Table table, Batch batch) {
-    this.table = table;
+  Staging(EncodedBatch batch) {
     this.batch = batch;
   }
 
@@ -63,7 +58,8 @@ final class Staging implements AutoCloseable {
 
   /** Writes out these subjects' changes. */
   void release(List<String> subjects) throws RocksDBException {
-    long[] hashes = subjects.stream().mapToLong(s -> RowKeys.hash(RowKeys.prefix(s))).toArray();
+    long[] hashes = new long[subjects.size()];
+    Arrays.setAll(hashes, i -> RowKeys.hash(RowKeys.prefix(subjects.get(i))));
     lock.lock();
     try {
       for (long hash : hashes) {
@@ -86,11 +82,6 @@ final class Staging implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    batch.close();
-  }
-
   private void add(Change change) throws IOException, RocksDBException {
     if (change instanceof Change.Put put) {
       ByteString bytes = put.value().load();
@@ -100,7 +91,7 @@ final class Staging implements AutoCloseable {
               .putLong(put.generation())
               .putLong(put.offset()));
     } else if (change instanceof Change.Delete delete) {
-      reserve(RowKeys.of(delete.subject(), delete.key()), DELETION);
+      reserve(RowKeys.of(delete.subject(), delete.key()), EncodedBatch.DELETION);
     }
   }
 
@@ -108,7 +99,8 @@ final class Staging implements AutoCloseable {
   private ByteBuffer reserve(byte[] key, int valueLength) throws RocksDBException {
     long hash = RowKeys.hash(key);
     Bin bin = binOf(hash);
-    int bytes = LENGTHS_BYTES + key.length + Math.max(0, valueLength);
+    int recordBytes = batch.recordBytes(key, valueLength);
+    int bytes = Integer.BYTES + recordBytes;
     if (bin.changes.position() + bytes > BIN_BYTES) {
       empty(bin);
     }
@@ -122,7 +114,7 @@ final class Staging implements AutoCloseable {
       bin.slots = Arrays.copyOf(bin.slots, 2 * bin.size);
     }
     bin.slots[bin.size++] = (hash & ~POSITION_MASK) | bin.changes.position();
-    return bin.changes.putInt(key.length).putInt(valueLength).put(key);
+    return batch.startRecord(key, valueLength, bin.changes.putInt(recordBytes));
   }
 
   /** A slot goes only after the write, so a reader's failure loses nothing. */
@@ -163,18 +155,9 @@ final class Staging implements AutoCloseable {
     bin.changes = bin.changes.capacity() > BIN_BYTES ? ByteBuffer.allocate(0) : bin.changes.clear();
   }
 
-  private void addToBatch(Bin bin, long slot) throws RocksDBException {
+  private void addToBatch(Bin bin, long slot) {
     int at = (int) (slot & POSITION_MASK);
-    int keyAt = at + LENGTHS_BYTES;
-    int valueAt = keyAt + bin.changes.getInt(at);
-    int valueLength = bin.changes.getInt(at + Integer.BYTES);
-    byte[] key = Arrays.copyOfRange(bin.changes.array(), keyAt, valueAt);
-    if (valueLength == DELETION) {
-      batch.delete(table, key);
-    } else {
-      batch.value(valueLength).put(bin.changes.array(), valueAt, valueLength);
-      batch.put(table, key);
-    }
+    batch.add(bin.changes.array(), at + Integer.BYTES, bin.changes.getInt(at));
   }
 
   private Bin binOf(long hash) {

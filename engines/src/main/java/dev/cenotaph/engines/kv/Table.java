@@ -21,6 +21,10 @@ public final class Table {
     return db.get(handle, key);
   }
 
+  EncodedBatch newEncodedBatch() {
+    return new EncodedBatch(db, handle.getID(), tuning.write);
+  }
+
   /** Reads subjects one at a time, and skips the files whose filter lacks the subject. */
   public Scanner subjects() {
     return new Scanner(db.newIterator(handle, tuning.oneSubject));

@@ -12,6 +12,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -35,9 +36,14 @@ final class Tuning implements AutoCloseable {
   private static final int MEMTABLES = 12;
 
   /** Sorted inserts do not pay for size, and a larger flush saves a round of compaction. */
-  private static final long STAGED_MEMTABLE_BYTES = 64 * MIB;
+  private static final long STAGED_MEMTABLE_BYTES = 128 * MIB;
 
-  private static final int STAGED_MEMTABLES = 5;
+  private static final int STAGED_MEMTABLES = 3;
+
+  /**
+   * LZ4 then gives up sooner on bytes that do not compress. RocksDB takes it as a negative level.
+   */
+  private static final int LZ4_ACCELERATION = 8;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
@@ -67,7 +73,7 @@ final class Tuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Rocks.Layout layout) {
     ColumnFamilyOptions options =
-        own(new ColumnFamilyOptions())
+        own(layout == Rocks.Layout.STAGED ? withInsertHints() : new ColumnFamilyOptions())
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(MEMTABLES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -81,11 +87,12 @@ final class Tuning implements AutoCloseable {
     if (layout == Rocks.Layout.STAGED) {
       options.setWriteBufferSize(STAGED_MEMTABLE_BYTES).setMaxWriteBufferNumber(STAGED_MEMTABLES);
     }
+    if (layout == Rocks.Layout.BY_SUBJECT) {
+      options.setMemtablePrefixBloomSizeRatio(0.02);
+    }
     if (layout != Rocks.Layout.IN_ORDER) {
       blocks.setFilterPolicy(own(new BloomFilter(14))).setWholeKeyFiltering(false);
-      options
-          .useFixedLengthPrefixExtractor(RowKeys.HASH_BYTES)
-          .setMemtablePrefixBloomSizeRatio(0.02);
+      options.useFixedLengthPrefixExtractor(RowKeys.HASH_BYTES);
       tiered(options);
     }
     return options.setTableFormatConfig(blocks);
@@ -99,10 +106,15 @@ final class Tuning implements AutoCloseable {
         // A flushed file is soon rewritten, so only compactions compress.
         .setCompressionPerLevel(
             List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+        .setCompressionOptions(own(new CompressionOptions()).setLevel(-LZ4_ACCELERATION))
         .setTargetFileSizeBase(64 * MIB)
         .setLevel0FileNumCompactionTrigger(12)
+        // A run is merged only with newer ones that together are as large.
         .setCompactionOptionsUniversal(
-            own(new CompactionOptionsUniversal()).setSizeRatio(20).setMinMergeWidth(4));
+            own(new CompactionOptionsUniversal())
+                .setSizeRatio(1)
+                .setMinMergeWidth(4)
+                .setMaxSizeAmplificationPercent(400));
   }
 
   /**
@@ -114,6 +126,15 @@ final class Tuning implements AutoCloseable {
     properties.setProperty("max_manifest_file_size", "1");
     properties.setProperty("max_manifest_space_amp_pct", "0");
     return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+  }
+
+  /**
+   * Starts each insert from the one before it. Otherwise all but the very next key start afresh.
+   */
+  private static ColumnFamilyOptions withInsertHints() {
+    Properties properties = new Properties();
+    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
   }
 
   private <T extends AbstractNativeReference> T own(T object) {

@@ -63,7 +63,7 @@ final class Expunger extends FilterMergePolicy {
   /** Moves the index's reader and its commit on, since both keep files alive. */
   private static SegmentInfos save(LuceneIndex index, IndexWriter writer) throws IOException {
     index.refresh();
-    writer.commit();
+    index.commit();
     writer.deleteUnusedFiles();
     return SegmentInfos.readLatestCommit(writer.getDirectory());
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.engines.search;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
@@ -128,8 +129,13 @@ final class LuceneIndex implements Closeable {
     DurableFiles.sync(folder);
   }
 
-  void commit() throws IOException {
-    writer.commit();
+  /** After a failed sync Lucene would sync the same files again, and take lost pages for saved. */
+  void commit() {
+    try {
+      writer.commit();
+    } catch (IOException e) {
+      Fatal.halt("Cannot commit the text index", e);
+    }
   }
 
   /** Links the last commit's files into a new folder. */

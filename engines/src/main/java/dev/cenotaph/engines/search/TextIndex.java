@@ -138,7 +138,7 @@ final class TextIndex implements Closeable {
     index.purge(purge);
   }
 
-  void commit() throws IOException {
+  void commit() {
     catchUp();
     index.commit();
   }

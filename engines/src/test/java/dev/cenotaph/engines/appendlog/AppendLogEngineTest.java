@@ -43,6 +43,26 @@ class AppendLogEngineTest extends RowEngineContract {
   }
 
   @Test
+  void snapshotLinksALargeLastSegmentAndSeesNothingWrittenLater() throws IOException {
+    String value = "x".repeat(1 << 20);
+    try (RowEngine log = open(root.resolve("live"))) {
+      log.apply(
+          IntStream.rangeClosed(1, 17).<Change>mapToObj(i -> put(i, "s", 1, "k", value)).toList());
+      log.snapshot(root.resolve("copy"));
+      log.apply(List.of(put(18, "s", 1, "k", "later")));
+      log.flush();
+    }
+
+    assertThat(Files.isSameFile(root.resolve("live/1.records"), root.resolve("copy/1.records")))
+        .isTrue();
+    try (RowEngine copy = open(root.resolve("copy"));
+        RowEngine log = open(root.resolve("live"))) {
+      assertThat(copy.verifier().count(everyRowOf("s"))).containsExactly(17);
+      assertThat(log.verifier().count(everyRowOf("s"))).containsExactly(18);
+    }
+  }
+
+  @Test
   void listingsAreInOffsetOrderAndStartAfterAnyOffset() throws IOException {
     try (RowEngine log = open(root)) {
       log.apply(
