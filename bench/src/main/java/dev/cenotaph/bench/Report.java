@@ -64,13 +64,27 @@ final class Report {
     put("ack_p99_ms", percentileMs(usual, toAck, 99));
     put("complete_p50_ms", percentileMs(usual, toComplete, 50));
     put("complete_p99_ms", percentileMs(usual, toComplete, 99));
-    put(
-        "whale_complete_s",
+    List<Erasure> whales =
         all.stream()
             .filter(e -> e.target.origin() == Origin.WHALE)
             .sorted(Comparator.comparingInt(e -> e.target.subject()))
-            .map(e -> time(toComplete.applyAsLong(e), S))
+            .toList();
+    put("whale_complete_s", whales.stream().map(e -> time(toComplete.applyAsLong(e), S)).toList());
+    put(
+        "whale_write_p99_ms",
+        whales.stream()
+            .map(e -> e.meanwhile)
+            .map(window -> window == null ? null : window.writes.percentileMs(99))
             .toList());
+    put(
+        "whale_others_complete_max_ms",
+        whales.stream().map(e -> percentileMs(sentDuring(e, usual), toComplete, 100)).toList());
+  }
+
+  private static List<Erasure> sentDuring(Erasure whale, List<Erasure> others) {
+    return others.stream()
+        .filter(e -> whale.sentUs <= e.sentUs && e.sentUs <= whale.completeUs)
+        .toList();
   }
 
   /** A probe that gets no answer breaks no promise, so the report says how many got one. */

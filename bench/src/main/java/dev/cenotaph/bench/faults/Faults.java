@@ -118,7 +118,7 @@ public final class Faults {
       each(nodes, node -> awaitServing(node, fault.action()));
     }
     long servedUs = run.clock.nowUs();
-    Meters.Window window = new Meters.Window(Set.copyOf(nodes), servedUs);
+    Meters.Window window = new Meters.Window(Set.copyOf(nodes)::contains, servedUs);
     run.meters.windows.add(window);
     say.accept(fault.action().label() + " of " + String.join(", ", names) + " is over");
     return new Undone(endUs, servedUs, window);

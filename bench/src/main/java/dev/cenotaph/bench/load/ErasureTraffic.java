@@ -4,6 +4,7 @@ import static dev.cenotaph.bench.history.Event.NEVER;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.workload.Plan.Origin;
 import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.client.AuthorityClient;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the plan's erasures, follows each to its end, and looks for rows at each step. */
 public final class ErasureTraffic {
@@ -38,6 +40,9 @@ public final class ErasureTraffic {
     public volatile long sentUs = NEVER;
     public volatile long ackedUs = NEVER;
     public volatile long completeUs = NEVER;
+
+    /** For a whale, every write that was due from its request until it was complete. */
+    public volatile Meters.@Nullable Window meanwhile;
 
     private Erasure(Target target) {
       this.target = target;
@@ -97,6 +102,7 @@ public final class ErasureTraffic {
           Lists.partition(erasures.subList(from, to), SUBJECTS_PER_REQUEST)) {
         long nowUs = run.clock.nowUs();
         batch.forEach(erasure -> erasure.sentUs = nowUs);
+        batch.stream().filter(e -> e.target.origin() == Origin.WHALE).forEach(this::watchWrites);
         sent.addAndGet(batch.size());
         batch.forEach(erasure -> erasure.openRequests.set(erasure.target.twice() ? 2 : 1));
         request(batch);
@@ -120,6 +126,12 @@ public final class ErasureTraffic {
     stopped = true;
     counting.drain();
     run.tasks.await(() -> reopening.get() == 0, Tasks.PATIENCE.multipliedBy(2));
+  }
+
+  private void watchWrites(Erasure whale) {
+    Meters.Window window = new Meters.Window(node -> true, whale.sentUs);
+    whale.meanwhile = window;
+    run.meters.windows.add(window);
   }
 
   private static boolean sameBurst(Target a, Target b) {
@@ -199,6 +211,10 @@ public final class ErasureTraffic {
     }
     int subject = erasure.target.subject();
     erasure.completeUs = run.clock.nowUs();
+    Meters.Window meanwhile = erasure.meanwhile;
+    if (meanwhile != null) {
+      meanwhile.close(erasure.completeUs);
+    }
     run.history.add(new Event.Complete(subject, TOMBSTONE, erasure.completeUs));
     counting.submit(
         () -> {

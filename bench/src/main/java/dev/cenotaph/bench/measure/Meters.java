@@ -1,10 +1,10 @@
 package dev.cenotaph.bench.measure;
 
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** The figures that traffic adds to as it goes. Unless noted, they cover the measured time. */
@@ -40,11 +40,11 @@ public final class Meters {
   /** The writes to some nodes that were due from one time until the window is closed. */
   public static final class Window {
     public final Latencies writes = new Latencies();
-    private final Set<Integer> nodes;
+    private final IntPredicate nodes;
     private final long fromUs;
     private volatile long toUs = Long.MAX_VALUE;
 
-    public Window(Set<Integer> nodes, long fromUs) {
+    public Window(IntPredicate nodes, long fromUs) {
       this.nodes = nodes;
       this.fromUs = fromUs;
     }
@@ -54,7 +54,7 @@ public final class Meters {
     }
 
     public boolean covers(int node, long dueUs) {
-      return fromUs <= dueUs && dueUs <= toUs && nodes.contains(node);
+      return fromUs <= dueUs && dueUs <= toUs && nodes.test(node);
     }
   }
 
