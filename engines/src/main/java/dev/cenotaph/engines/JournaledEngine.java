@@ -106,6 +106,11 @@ public final class JournaledEngine implements Engine, Closeable {
   }
 
   @Override
+  public boolean commitsAside() {
+    return true;
+  }
+
+  @Override
   public Positions progress() {
     return journal.progress();
   }

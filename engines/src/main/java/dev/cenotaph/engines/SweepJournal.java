@@ -35,7 +35,10 @@ final class SweepJournal implements AutoCloseable {
   private final Path folder;
   private final Disk disk;
 
-  /** A set, because each chunk of a large subject names the same target. */
+  /**
+   * A set, because each chunk of a large subject names the same target. It is its own lock, so that
+   * a sweep does not wait for the sync of a commit.
+   */
   private final Set<Target> unwritten = new LinkedHashSet<>();
 
   private RecordFile file;
@@ -58,17 +61,19 @@ final class SweepJournal implements AutoCloseable {
   }
 
   /** Notes sweeps that have finished. */
-  synchronized void add(List<Target> targets) {
-    for (Target target : targets) {
-      unwritten.add(target);
-      if (unwritten.size() == TARGETS_PER_RECORD) {
-        append(JournalEntry.newBuilder());
-      }
+  void add(List<Target> targets) {
+    boolean full;
+    synchronized (unwritten) {
+      unwritten.addAll(targets);
+      full = unwritten.size() >= TARGETS_PER_RECORD;
+    }
+    if (full) {
+      appendSweeps();
     }
   }
 
   synchronized void commit(Positions newProgress) {
-    append(JournalEntry.newBuilder().setProgress(newProgress.toMessage()));
+    append(takeUnwritten().setProgress(newProgress.toMessage()));
     progress = newProgress;
   }
 
@@ -88,9 +93,7 @@ final class SweepJournal implements AutoCloseable {
   Cut cut() {
     RecordFile next = records(disk.open(name(fileNumber + 1)));
     synchronized (this) {
-      if (!unwritten.isEmpty()) {
-        append(JournalEntry.newBuilder());
-      }
+      appendSweeps();
       file.close();
       file = next;
       return new Cut(++fileNumber, progress);
@@ -123,15 +126,30 @@ final class SweepJournal implements AutoCloseable {
     }
   }
 
-  private void append(JournalEntry.Builder entry) {
-    for (Target target : unwritten) {
-      entry.addTargets(
-          SweptTarget.newBuilder()
-              .setSubject(target.subject())
-              .setThroughGeneration(target.throughGeneration()));
+  private synchronized void appendSweeps() {
+    JournalEntry.Builder entry = takeUnwritten();
+    if (entry.getTargetsCount() > 0) {
+      append(entry);
     }
+  }
+
+  /** The caller holds the journal's lock until it has written them, so no progress gets ahead. */
+  private JournalEntry.Builder takeUnwritten() {
+    JournalEntry.Builder entry = JournalEntry.newBuilder();
+    synchronized (unwritten) {
+      for (Target target : unwritten) {
+        entry.addTargets(
+            SweptTarget.newBuilder()
+                .setSubject(target.subject())
+                .setThroughGeneration(target.throughGeneration()));
+      }
+      unwritten.clear();
+    }
+    return entry;
+  }
+
+  private void append(JournalEntry.Builder entry) {
     file.appendDurably(entry.build().toByteArray());
-    unwritten.clear();
   }
 
   /** Opens the current file and redoes it. If it was damaged, the later files are dropped. */

@@ -27,6 +27,14 @@ public interface Engine {
    */
   void commit(Positions progress) throws IOException;
 
+  /**
+   * Whether {@link #commit} may run on a loop of its own, alongside the other calls, so that writes
+   * and reads on the engine loop do not wait for its sync.
+   */
+  default boolean commitsAside() {
+    return false;
+  }
+
   /** The progress that belongs to the rows now present; none for a new store. */
   Positions progress() throws IOException;
 }

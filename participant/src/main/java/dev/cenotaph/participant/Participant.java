@@ -133,6 +133,9 @@ public final class Participant {
         new SweepPass.Tools(
             storage.engine,
             engineWorker,
+            storage.engine.commitsAside()
+                ? new Worker(env.loops().apply("commit"), loop)
+                : engineWorker,
             storage.verifier,
             judge,
             drain,

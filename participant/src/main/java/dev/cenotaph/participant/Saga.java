@@ -285,7 +285,7 @@ final class Saga {
     progress = progress.plus(swept);
     Positions saving = progress;
     tools
-        .engineWorker()
+        .commitWorker()
         .run(
             () -> tools.engine().commit(saving),
             () -> {

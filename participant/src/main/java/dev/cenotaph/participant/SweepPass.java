@@ -26,6 +26,7 @@ final class SweepPass {
   record Tools(
       Engine engine,
       Worker engineWorker,
+      Worker commitWorker,
       Verifier verifier,
       ReadFilter fences,
       Drain drain,
@@ -115,7 +116,7 @@ final class SweepPass {
       return;
     }
     Positions soFar = progress.get();
-    tools.engineWorker.run(
+    tools.commitWorker.run(
         () -> tools.engine.commit(soFar),
         () -> {
           parts.addAll(Lists.partition(swept, SUBJECTS_PER_COUNT));
