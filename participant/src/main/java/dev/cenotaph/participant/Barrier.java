@@ -55,6 +55,9 @@ final class Barrier {
 
   private static final int MANY_FENCES = 8192;
 
+  /** Each lost turn doubles the next, or a busy authority would be asked for everything thrice. */
+  private static final long MOST_FETCH_NANOS = 16 * RESEND_NANOS;
+
   /** What a barrier tells its owner. */
   interface Listener {
     /** The round is about to be sent, so it serves whatever has arrived. Returns how many. */
@@ -120,6 +123,7 @@ final class Barrier {
   private int fetchingFrom = -1;
   private long fetchingRound;
   private long fetchingAt;
+  private long fetchPatienceNanos = RESEND_NANOS;
 
   Barrier(
       Loop loop,
@@ -286,9 +290,10 @@ final class Barrier {
   /** The member to ask for many fences now, or -1. One that does not answer loses its turn. */
   private int nextSource() {
     boolean fetching = fetchingFrom >= 0 && members.get(fetchingFrom).answered < fetchingRound;
-    if (fetching && sentAt - fetchingAt < RESEND_NANOS) {
+    if (fetching && sentAt - fetchingAt < fetchPatienceNanos) {
       return -1;
     }
+    fetchPatienceNanos = Math.min(fetchPatienceNanos * (fetching ? 2 : 1), MOST_FETCH_NANOS);
     int from = fetching ? fetchingFrom + 1 : Math.max(fetchingFrom, 0);
     for (int i = 0; i < members.size(); i++) {
       int candidate = (from + i) % members.size();
@@ -299,6 +304,7 @@ final class Barrier {
         return candidate;
       }
     }
+    fetchPatienceNanos = RESEND_NANOS;
     return -1;
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.authority.audit.v1.StoredAction;
@@ -9,6 +10,9 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Refusal;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -88,7 +92,27 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
 
   /** The entry in an export, without its line feed. */
   public byte[] line() {
-    return Io.call(() -> Json.MAPPER.writeValueAsBytes(json));
+    ByteArrayOutputStream line = new ByteArrayOutputStream(256);
+    Io.run(() -> write(line));
+    return line.toByteArray();
+  }
+
+  /** Member by member, because finding a serializer for each took most of an export's time. */
+  private void write(OutputStream to) throws IOException {
+    try (JsonGenerator out = Json.MAPPER.getFactory().createGenerator(to)) {
+      out.writeStartObject();
+      for (Map.Entry<String, @Nullable Object> member : json.entrySet()) {
+        out.writeFieldName(member.getKey());
+        if (member.getValue() instanceof String text) {
+          out.writeString(text);
+        } else if (member.getValue() instanceof Long number) {
+          out.writeNumber(number);
+        } else {
+          out.writeObject(member.getValue());
+        }
+      }
+      out.writeEndObject();
+    }
   }
 
   String type() {

@@ -4,6 +4,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
@@ -25,6 +26,9 @@ final class Intake {
   private final List<Fence> tombstones = new ArrayList<>();
   private final Map<String, EraseResult> erased = new HashMap<>();
   private final EraseReply.Builder reply = EraseReply.newBuilder();
+
+  /** Spares a large call that is repeated a look-up for each subject. */
+  private Positions madeEarlier = Positions.NONE;
 
   Intake(FenceLog log, Records records, HoldLedger holds, Change change, Intent who) {
     this.log = log;
@@ -62,9 +66,11 @@ final class Intake {
 
   /** A call that is hedged or retried is applied more than once, and any answer may be heard. */
   private boolean madeByThisCall(EraseResult found) {
-    return found.getErasureId() != 0
-        && intent.getCallId() != 0
-        && records.intent(found.getErasureId()).getCallId() == intent.getCallId();
+    long id = found.getErasureId();
+    if (id != 0 && intent.getCallId() != 0 && !madeEarlier.contains(id)) {
+      madeEarlier = records.madeByCall(intent.getCallId(), id);
+    }
+    return madeEarlier.contains(id);
   }
 
   private EraseResult judge(SubjectChange change, long seenRevision) {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /** Sets a cluster up for a run, through the same client and gate as the traffic. */
 public final class Preloader {
   private static final int CORES_PER_THREAD = 8;
-  private static final int ERASE_REQUESTS_IN_FLIGHT = 16;
+  private static final int ERASE_REQUESTS_PER_THREAD = 3;
   private static final int BYTES_IN_FLIGHT_PER_THREAD = 2 << 20;
   private static final int OVERHEAD_BYTES = 256;
 
@@ -59,7 +59,7 @@ public final class Preloader {
   /** Erases {@code already_erased} subjects, and waits until each is complete. */
   public void erase() throws InterruptedException {
     int count = run.workload.subjects().alreadyErased();
-    Throttle requests = new Throttle(run.tasks, ERASE_REQUESTS_IN_FLIGHT);
+    Throttle requests = new Throttle(run.tasks, ERASE_REQUESTS_PER_THREAD * threads);
     for (int from = 0; from < count; from += Limits.SUBJECTS_PER_CALL) {
       IntStream positions = IntStream.range(from, Math.min(count, from + Limits.SUBJECTS_PER_CALL));
       requests.submit(() -> erase(positions.map(run.population::erased).toArray()));
