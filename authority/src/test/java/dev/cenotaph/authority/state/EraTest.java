@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Fences;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Recover;
@@ -82,6 +83,32 @@ class EraTest {
     assertThat(record.getRegisteredAt()).isEqualTo(1);
     assertThat(record.getEarlierLeaseMs()).isEqualTo(5500);
     assertThat(view().longestLeasesMs()).containsEntry(NODE, 5500);
+  }
+
+  @Test
+  void aConfirmationFromBeforeARecoveryCountsOnlyOnceItIsMadeAgain() throws IOException {
+    confirm(RUNNING.toBuilder().setEra(start(RUNNING_BOOT, -1).getEra()).build());
+    assertThat(view().isComplete(1, "ann")).isTrue();
+
+    apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(2000)));
+
+    assertThat(view().isComplete(1, "ann")).isFalse();
+    StartReply record = start(33, 5);
+    assertThat(Positions.from(record.getCustody().getDoubted())).isEqualTo(Positions.of(1));
+    confirm(RUNNING.toBuilder().setNumber(6).setEra(record.getEra()).build());
+    assertThat(view().isComplete(1, "ann")).isTrue();
+  }
+
+  @Test
+  void nobodyIsErasedUntilTheHoldsAreConfirmed() throws IOException {
+    Change.Builder erase = Change.newBuilder();
+    erase.getEraseBuilder().addSubjectsBuilder().setSubject("bo").setExpectedGeneration(1);
+    assertThat(apply(erase).getConflict()).contains("hold confirm");
+    assertThat(view().position()).isEqualTo(1);
+
+    apply(Change.newBuilder().setControl(Control.newBuilder().setConfirmHolds(true)));
+
+    assertThat(apply(erase).getErased().getResults(0).getErasureId()).isEqualTo(2);
   }
 
   private View view() {

@@ -8,6 +8,8 @@ import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInitializer;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.group.ChannelGroup;
 import io.grpc.netty.shaded.io.netty.channel.group.DefaultChannelGroup;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -44,10 +46,9 @@ final class FrameServer extends Server {
       }
     }
     ChannelFuture listening =
-        new ServerBootstrap()
+        probing(new ServerBootstrap())
             .group(NetworkThread.shared())
             .channel(NetworkThread.SERVER_SOCKET)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -68,6 +69,17 @@ final class FrameServer extends Server {
     sockets.add(listening.channel());
     bound = listening.channel().localAddress();
     return this;
+  }
+
+  /** By default a caller whose machine has died would keep its calls open for two hours. */
+  private static ServerBootstrap probing(ServerBootstrap server) {
+    server.childOption(ChannelOption.SO_KEEPALIVE, true);
+    return Epoll.isAvailable()
+        ? server
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, 3 * Channels.KEEPALIVE_S)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, Channels.KEEPALIVE_S)
+            .childOption(EpollChannelOption.TCP_KEEPCNT, 3)
+        : server;
   }
 
   @Override
