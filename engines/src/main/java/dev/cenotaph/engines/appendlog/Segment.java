@@ -5,13 +5,13 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.cenotaph.core.Freeing;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -234,8 +234,9 @@ final class Segment implements Closeable {
   /** Closes the segment and deletes its files. */
   void discard() throws IOException {
     close();
-    Files.deleteIfExists(folder.resolve(name.records()));
-    Files.deleteIfExists(folder.resolve(name.index()));
+    Freeing freeing = new Freeing();
+    freeing.delete(folder.resolve(name.records()));
+    freeing.delete(folder.resolve(name.index()));
   }
 
   @Override

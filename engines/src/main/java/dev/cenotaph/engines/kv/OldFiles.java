@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 
@@ -18,6 +20,9 @@ import org.rocksdb.RocksDB;
  * which name the first and last key of every table file that they have seen.
  */
 final class OldFiles {
+  /** RocksDB adds this to the name of a file that it is freeing bit by bit. */
+  private static final String TRASH = ".trash";
+
   private final RocksDB db;
   private final Path folder;
   private final Set<Path> left;
@@ -26,9 +31,13 @@ final class OldFiles {
   OldFiles(RocksDB db, Path folder) throws IOException {
     this.db = db;
     this.folder = folder;
+    // A file that moves to the trash can slip through one listing, but not through two.
     left =
-        MoreFiles.listFiles(folder).stream()
-            .filter(file -> file.getFileName().toString().matches("MANIFEST-\\d+|\\d+\\.sst"))
+        Stream.of(MoreFiles.listFiles(folder), MoreFiles.listFiles(folder))
+            .flatMap(List::stream)
+            .map(file -> file.getFileName().toString().replace(TRASH, ""))
+            .filter(name -> name.matches("MANIFEST-\\d+|\\d+\\.sst"))
+            .map(folder::resolve)
             .collect(toCollection(HashSet::new));
     forgetLive();
   }
@@ -45,6 +54,6 @@ final class OldFiles {
     for (LiveFileMetaData file : db.getLiveFilesMetaData()) {
       left.remove(folder.resolve(Path.of(file.fileName()).getFileName()));
     }
-    left.removeIf(Files::notExists);
+    left.removeIf(file -> Files.notExists(file) && Files.notExists(Path.of(file + TRASH)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.kv;
 
+import dev.cenotaph.core.Freeing;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,10 +16,13 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -45,6 +49,9 @@ final class Tuning implements AutoCloseable {
    */
   private static final int LZ4_ACCELERATION = 8;
 
+  /** Of all files, the trash included. */
+  private static final double MAX_TRASH_SHARE = 0.75;
+
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
@@ -55,6 +62,7 @@ final class Tuning implements AutoCloseable {
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
           .setListeners(List.of(compactor))
+          .setSstFileManager(own(slowDeletion()))
           .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
@@ -135,6 +143,17 @@ final class Tuning implements AutoCloseable {
     Properties properties = new Properties();
     properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
+  }
+
+  /** Frees old files as {@link Freeing} does, unless too many are waiting. */
+  private static SstFileManager slowDeletion() {
+    long bytesPerSecond = Freeing.STEP_BYTES * 1000 / Freeing.REST.toMillis();
+    try {
+      return new SstFileManager(
+          Env.getDefault(), null, bytesPerSecond, MAX_TRASH_SHARE, Freeing.STEP_BYTES);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("Cannot set up RocksDB", e);
+    }
   }
 
   private <T extends AbstractNativeReference> T own(T object) {

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.store.Directory;
 
 /**
  * Rewrites, one at a time, the segments that held deleted documents when a purge began.
@@ -70,7 +72,11 @@ final class Expunger extends FilterMergePolicy {
 
   private boolean hasOldFilesBesides(SegmentInfos saved, IndexWriter writer) throws IOException {
     Set<String> live = saved.asList().stream().map(segment -> segment.info.name).collect(toSet());
-    return Arrays.stream(writer.getDirectory().listAll())
+    // A file that moves to the trash can slip through one listing, but not through two.
+    Directory files = writer.getDirectory();
+    return Stream.of(files.listAll(), files.listAll())
+        .flatMap(Arrays::stream)
+        .map(GentleDirectory::original)
         .filter(IndexFileNames.CODEC_FILE_PATTERN.asMatchPredicate())
         .map(IndexFileNames::parseSegmentName)
         .anyMatch(name -> isOld(name) && !live.contains(name));

@@ -30,12 +30,11 @@ final class Finder {
 
   void find(IndexReader reader, Visitor visitor) throws IOException {
     for (LeafReaderContext leaf : reader.leaves()) {
-      find(leaf.reader(), visitor);
+      find(leaf.reader(), filters.of(leaf), visitor);
     }
   }
 
-  private void find(LeafReader segment, Visitor visitor) throws IOException {
-    HashFilter filter = filters.of(segment);
+  private void find(LeafReader segment, HashFilter filter, Visitor visitor) throws IOException {
     TermsEnum subjects = Terms.getTerms(segment, Documents.SUBJECT).iterator();
     TermsEnum ids = Terms.getTerms(segment, Documents.ID).iterator();
     Bits live = segment.getLiveDocs();

@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.search;
 
-import dev.cenotaph.engines.TrickleFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -8,13 +7,9 @@ import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FileSwitchDirectory;
-import org.apache.lucene.store.FilterDirectory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
-import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /** How the segments are stored, read and merged. */
 final class IndexFiles {
@@ -38,25 +33,14 @@ final class IndexFiles {
    */
   private static final Set<String> UNMAPPED = Set.of("tim", "doc", "pos", "dvd");
 
-  private static final int WRITE_BUFFER_BYTES = 64 << 10;
-
   private IndexFiles() {}
 
   static Directory open(Path folder) throws IOException {
     Directory files =
         new FileSwitchDirectory(
             UNMAPPED, new NIOFSDirectory(folder), new MMapDirectory(folder), true);
-    Directory trickling =
-        new FilterDirectory(files) {
-          @Override
-          public IndexOutput createOutput(String name, IOContext context) throws IOException {
-            return context.mergeInfo != null || context.flushInfo != null
-                ? new OutputStreamIndexOutput(
-                    name, name, new TrickleFile(folder.resolve(name)), WRITE_BUFFER_BYTES)
-                : super.createOutput(name, context);
-          }
-        };
-    return new NRTCachingDirectory(trickling, SMALL_SEGMENT_MIB, SMALL_SEGMENTS_TOTAL_MIB);
+    return new NRTCachingDirectory(
+        new GentleDirectory(files, folder), SMALL_SEGMENT_MIB, SMALL_SEGMENTS_TOTAL_MIB);
   }
 
   static MergePolicy mergePolicy() {

@@ -113,7 +113,7 @@ final class LuceneIndex implements Closeable {
   void refresh() throws IOException {
     DirectoryReader reader = acquire();
     try {
-      reader.leaves().forEach(leaf -> filters.of(leaf.reader()));
+      reader.leaves().forEach(filters::of);
     } finally {
       reader.decRef();
     }

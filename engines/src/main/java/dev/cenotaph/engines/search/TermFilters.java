@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
@@ -32,21 +34,24 @@ final class TermFilters implements AutoCloseable {
     return Hashing.farmHashFingerprint64().hashBytes(term.bytes, term.offset, term.length).asLong();
   }
 
-  /** The segment must be open. */
-  HashFilter of(LeafReader segment) {
+  /** The reader that the segment came from must be open. */
+  HashFilter of(LeafReaderContext leaf) {
+    LeafReader segment = leaf.reader();
     IndexReader.CacheHelper core = segment.getCoreCacheHelper();
     HashFilter known = filters.putIfAbsent(core.getKey(), EVERYTHING);
     if (known != null) {
       return known;
     }
     core.addClosedListener(filters::remove);
-    segment.incRef();
+    // Holding only the segment would not keep Lucene from deleting its files.
+    IndexReader whole = ReaderUtil.getTopLevelContext(leaf).reader();
+    whole.incRef();
     thread.execute(
         () ->
             Io.run(
                 () -> {
                   filters.put(core.getKey(), read(segment));
-                  segment.decRef();
+                  whole.decRef();
                 }));
     return EVERYTHING;
   }

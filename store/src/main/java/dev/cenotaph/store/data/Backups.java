@@ -9,6 +9,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class Backups implements BackupCatalog {
 
   private final Path root;
   private final Duration retention;
+  private final boolean blobs;
 
   /** A primary's log reaches back only to its backups, so it never deletes its last. */
   private final boolean needsOne;
@@ -52,6 +54,7 @@ public final class Backups implements BackupCatalog {
     StoreSpec store = Identity.of(config).store();
     root = Layout.of(config).backups();
     retention = store.schedule().backupRetention();
+    blobs = store.kind() == StoreKind.BLOB;
     needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
     Folders.retire(draft());
@@ -162,15 +165,18 @@ public final class Backups implements BackupCatalog {
     }
   }
 
-  /** Deletes replaced snapshots, and backups that have expired or are not among the newest. */
+  /**
+   * Deletes replaced snapshots, and backups that have expired or are not among the newest. Large
+   * ones take many calls.
+   */
   public void prune() throws IOException {
+    SlowDeletion deletion = new SlowDeletion(blobs);
     for (Backup backup : due()) {
-      if (all().stream().anyMatch(kept -> kept.folder().equals(backup.folder()))) {
-        Folders.delete(backup.data());
-        DurableFiles.sync(backup.folder());
-      } else {
-        Folders.retire(backup.folder());
+      boolean replaced = all().stream().anyMatch(kept -> kept.folder().equals(backup.folder()));
+      if (!(replaced ? deletion.delete(backup.data()) : deletion.retire(backup.folder()))) {
+        return;
       }
+      DurableFiles.sync(replaced ? backup.folder() : root);
       synchronized (this) {
         leaving.remove(backup);
       }

@@ -30,12 +30,16 @@ public final class Folders {
 
   /** Takes a folder from its name in one step, so that a crash cannot leave part of it there. */
   static void retire(Path folder) throws IOException {
-    Path trash = folder.resolveSibling("trash");
+    Path trash = trashBeside(folder);
     delete(trash);
     if (Files.exists(folder)) {
       DurableFiles.rename(folder, trash);
       delete(trash);
     }
+  }
+
+  static Path trashBeside(Path folder) {
+    return folder.resolveSibling("trash");
   }
 
   /** Copies a folder's contents into an empty one. */
