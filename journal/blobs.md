@@ -1,36 +1,45 @@
-# Blobs: the file system as the only record
+# Blobs: from a file each to packs
 
 ## The problem
 
-Ids and keys have up to 128 characters, including `/` and `..`, and a file name has 255 bytes. A subject of 2,000 blobs
-must be swept quickly, and a flush must not sync more than changed.
+A blob store takes values of up to 64 MiB, but most are small: the workloads' are 1 to 64 KiB. Ids and keys have up to
+128 characters, including `/` and `..`. The verifier must find a subject's blobs without trusting the sweeper.
+
+## First design: the file system as the only record
+
+A blob was the file `BUCKET/SUBJECT/KEY.GENERATION.OFFSET`, in base32hex. Metadata in RocksDB was turned down then, because a
+crash could leave the two apart, and a file with no entry would escape the verifier. With 15,000 blobs it looked
+fine: 114 µs a write, and 84 ms to sweep 2,000 on 16 threads.
+
+`restored-replica.json` has 543,000 blobs of 108,600 subjects, and never finished. A copy cut to 20,000 subjects showed why: the
+burst completed at **about 100 erasures a second**, so the real one needed some 18 minutes. An unlink took about 370 µs on
+ext4 with `discard`, and the 16 threads did not help, because they were shared out within a subject and each had five
+files. Every backup also made a link for each blob, and every checkpoint synced the whole file system.
 
 ## Options
 
-| Option | Verdict |
-|---|---|
-| Metadata in RocksDB, files named by offset | Not built. A crash can leave the two apart, and a file with no entry would escape a verifier that trusts the entries. |
-| Hashed names, with the key in a header | Not built. A value is handed out as a whole file, and a listing would have to open each one. |
-| Percent-encoded names | Up to 384 characters, and keys that differ in case collide on some file systems. |
-| **Base32hex names that carry key, generation and offset** | Chosen: at most 245 characters, and a folder listing is all that a sweep or count needs. |
+Only the last was built.
 
-The price is that finding a key means listing its folder, so sorted listings are cached for writes and reads. The sweeper
-and the verifier do not use that cache.
+| Option | Against it |
+|---|---|
+| Unlink many subjects' files side by side | Backups, checkpoints, restores and clean-up would still pay for each file. |
+| Small blobs as values in RocksDB | Compaction would rewrite 8 GB several times, and a sweep would read the bytes that it deletes. |
+| RocksDB's own blob files | Large blobs would still need a second mechanism, to be streamed. |
+| The key-value engine for rows and the append log for bytes | The two flush apart, so a crash could lose the record of an overwritten value. |
+| **Rows in the key-value engine, bytes in packs, and waste found by marking** | Bytes now leave the disk at a purge, as in every other engine, and no longer at the sweep. |
+
+Marking answers the old objection. Nothing records a removal: a purge reads the index, adds up what each pack still holds, and
+replaces every pack whose size differs. So bytes that a crash left with no row go too. A row that a power cut left
+with no bytes must not count, or it could make up exactly for a swept blob of the same size; a test pins that.
 
 ## Figures
 
-A throw-away program wrote 15,000 blobs of 1 to 64 KiB, on ext4 mounted with `discard`. The 32-core virtual machine was
-**shared**, and each figure is one run.
+One run each, on a 32-core virtual machine.
 
-| | First version | Now |
+| | A file each | Packs |
 |---|---|---|
-| Sweep about 2,000 flushed blobs | 726 ms, one unlink at a time | 84 ms, on 16 threads |
-| Sweep 100,000 absent subjects | 1,322 ms, with `Files.notExists` | 699 ms, with `File.exists` |
-| Verify 100,000 absent subjects (same code, so this is the noise) | 825 ms | 436 ms |
-| Write a blob | 125 µs | 114 µs |
-| Flush all 15,000, on 16 threads | 1,448 ms | 1,589 ms |
+| 20,000 erasures of 5 blobs each, shared machine | 3,600 complete after 37 s | All complete in 7.8 s, the blob stores in 4.7 s |
+| Set-up of that copy, 1.3M rows, shared machine | 10.7 s | 10.3 s |
+| The real burst of 108,000: the blob store's p99 | Never finished | 8.1 s, among the quickest of the stores |
 
-The guess that unlinking is cheap was wrong: each took about 370 µs. The gain from `File.exists` is within the noise.
-It cannot tell an error from absence, so only the sweeper uses it. The verifier looks inside unless the folder is surely absent.
-
-Large blobs are copied on the engine loop, not linked from the write log, which may be on another disk. That was not timed.
+The guess that making the files was slow too was wrong: set-up did not change.

@@ -33,6 +33,7 @@ public final class FenceLog implements AutoCloseable {
   private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
   private long indexed;
   private int syncedSegments;
+  private volatile long noReopeningAfter;
   private volatile LogHead head;
 
   /** Opens the log, without any tail that a crash left torn. */
@@ -47,6 +48,7 @@ public final class FenceLog implements AutoCloseable {
     while (segments.isEmpty() || last().count() == FenceSegment.CAPACITY) {
       loadSegments(limit);
     }
+    noReopeningAfter = indexed;
     head = head(indexed, last().hash());
   }
 
@@ -91,10 +93,13 @@ public final class FenceLog implements AutoCloseable {
   }
 
   /**
-   * Whether the fence at a position, which must be this subject's, is surely its newest. It touches
-   * no file, and so is false for the few whose hash a later id shares.
+   * Whether the tombstone at a position, which must be this subject's, surely still stands. It
+   * touches no file, and so may be false for the few whose hash a later id shares.
    */
-  public boolean isSurelyNewest(String subject, long position) {
+  public boolean surelyStands(String subject, long position) {
+    if (position > noReopeningAfter) {
+      return true;
+    }
     long[] candidates = index.candidates(FenceIndex.hash(subject));
     return candidates[candidates.length - 1] == position;
   }
@@ -133,6 +138,9 @@ public final class FenceLog implements AutoCloseable {
             fence.getGeneration() == generation(fence.getSubject(), hash) + 1,
             "The fence at %s does not follow its subject's last",
             indexed + 1);
+        if (!Generations.isTombstone(fence.getGeneration())) {
+          noReopeningAfter = indexed + 1;
+        }
         index.add(hash, ++indexed);
       }
       if (last().count() == FenceSegment.CAPACITY) {

@@ -40,6 +40,20 @@ class FenceLogTest {
   }
 
   @Test
+  void aTombstoneStandsUntilItsOwnSubjectIsReopened() {
+    try (FenceLog log = open()) {
+      log.append(List.of(fence("ann", 2), fence("bo", 2)));
+      assertThat(log.surelyStands("ann", 1)).isTrue();
+      log.append(List.of(fence("ann", 3)));
+      assertThat(log.surelyStands("ann", 1)).isFalse();
+      assertThat(log.surelyStands("bo", 2)).isTrue();
+    }
+    try (FenceLog log = open()) {
+      assertThat(log.surelyStands("ann", 1)).isFalse();
+    }
+  }
+
+  @Test
   void findsEveryTombstoneAndNoOtherAcrossSegments() {
     int count = FenceSegment.CAPACITY + 1000;
     List<Fence> fences = IntStream.range(0, count).mapToObj(i -> fence(id(i), 2)).toList();

@@ -54,7 +54,7 @@ final class Sweep {
 
   /** By the fences held at this moment, on any thread. It seldom needs to read the disk. */
   long deadThrough() {
-    return fences.isSurelyNewest(subject, position)
+    return fences.surelyStands(subject, position)
         ? Long.MAX_VALUE
         : Generations.deadThrough(fences.generation(subject));
   }

@@ -21,6 +21,9 @@ final class CompletionWaits {
   /** One timer serves all waits, because a timer each would hold on to those that have ended. */
   private static final Duration TICK = Duration.ofMillis(50);
 
+  /** A wait for more is looked at on each tick, and not after each of a burst's many receipts. */
+  private static final int FEW_IDS = 256;
+
   private record Tombstone(long position, String subject) {}
 
   private record Wait(
@@ -38,7 +41,8 @@ final class CompletionWaits {
     this.loop = readLoop;
     this.replica = replica;
     this.access = access;
-    replica.watch(loop, () -> waits.removeIf(this::answer));
+    replica.watch(
+        loop, () -> waits.removeIf(wait -> wait.tombstones.size() <= FEW_IDS && answer(wait)));
   }
 
   /** Any thread may call. */
@@ -82,7 +86,7 @@ final class CompletionWaits {
   }
 
   private void tick() {
-    waits.removeIf(this::expire);
+    waits.removeIf(wait -> (wait.tombstones.size() > FEW_IDS && answer(wait)) || expire(wait));
     ticking = !waits.isEmpty();
     if (ticking) {
       loop.schedule(TICK, this::tick);
