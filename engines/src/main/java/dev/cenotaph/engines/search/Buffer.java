@@ -71,6 +71,17 @@ final class Buffer {
     return doc == Chains.NONE ? OptionalLong.empty() : OptionalLong.of(rows.offset(doc));
   }
 
+  /** Keeps the memory for the next documents, so no view may still be in use. */
+  void clear() {
+    text.clear();
+    shortWords.clear();
+    rows.clear();
+    bySubject.clear();
+    byId.clear();
+    live.clear();
+    valueBytes = 0;
+  }
+
   int size() {
     return rows.size();
   }

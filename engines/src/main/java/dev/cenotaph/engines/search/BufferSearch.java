@@ -79,6 +79,7 @@ final class BufferSearch {
         new InvertedField(
             new SortedTerms(terms.size(), (rank, spare) -> terms.get(rank)),
             new Totals(tokens.documents(), tokens.count(), true),
+            new Scratch.Longs(),
             sink -> {
               int doc = 0;
               for (int token : found) {

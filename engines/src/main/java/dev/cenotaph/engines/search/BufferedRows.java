@@ -2,6 +2,7 @@ package dev.cenotaph.engines.search;
 
 import dev.cenotaph.engines.Change;
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
 /** Which row each of a buffer's documents was made from. */
@@ -45,22 +46,27 @@ final class BufferedRows {
     return same;
   }
 
-  /** A copy of these documents' rows, in this order. */
-  BufferedRows only(int[] docs) {
-    BufferedRows copy = new BufferedRows();
+  /** Replaces the copy's rows with those of these documents, in this order, and returns it. */
+  BufferedRows only(int[] docs, BufferedRows copy) {
+    copy.clear();
     copy.size = docs.length;
-    copy.fields = new long[ROW_LONGS * docs.length];
-    copy.ids = new byte[idsEnd];
+    copy.fields = ArrayUtil.growNoCopy(copy.fields, ROW_LONGS * docs.length);
+    copy.ids = ArrayUtil.growNoCopy(copy.ids, idsEnd);
     for (int i = 0; i < docs.length; i++) {
       System.arraycopy(fields, ROW_LONGS * docs[i], copy.fields, ROW_LONGS * i, ROW_LONGS);
     }
-    for (int at = 0; at < copy.fields.length; at += ROW_LONGS) {
+    for (int at = 0; at < ROW_LONGS * docs.length; at += ROW_LONGS) {
       int length = (int) copy.fields[at + LENGTHS];
       System.arraycopy(ids, (int) copy.fields[at + ID_AT], copy.ids, copy.idsEnd, length);
       copy.fields[at + ID_AT] = copy.idsEnd;
       copy.idsEnd += length;
     }
     return copy;
+  }
+
+  void clear() {
+    size = 0;
+    idsEnd = 0;
   }
 
   int size() {

@@ -35,6 +35,11 @@ final class Chains {
     link(size++, hash);
   }
 
+  void clear() {
+    Arrays.fill(heads, 0);
+    size = 0;
+  }
+
   int newest(int hash) {
     return atOrBefore(heads[hash & (heads.length - 1)] - 1, hash);
   }

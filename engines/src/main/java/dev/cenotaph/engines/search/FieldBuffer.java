@@ -44,6 +44,13 @@ final class FieldBuffer {
     starts[++documents] = tokenCount;
   }
 
+  void clear() {
+    terms.clear();
+    terms.reinit();
+    tokenCount = 0;
+    documents = 0;
+  }
+
   int tokenCount() {
     return tokenCount;
   }

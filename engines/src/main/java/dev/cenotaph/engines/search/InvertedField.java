@@ -41,13 +41,13 @@ final class InvertedField extends Terms {
   /**
    * @param tokens gives a sink the same occurrences each time, by document and then by position
    */
-  InvertedField(SortedTerms terms, Totals totals, Consumer<Sink> tokens) {
+  InvertedField(SortedTerms terms, Totals totals, Scratch.Longs memory, Consumer<Sink> tokens) {
     this.terms = terms;
     this.totals = totals;
     int[] next = new int[terms.size() + 1];
     tokens.accept((rank, doc, position) -> next[rank + 1]++);
     Arrays.setAll(next, rank -> rank == 0 ? 0 : next[rank] + next[rank - 1]);
-    long[] all = new long[next[terms.size()]];
+    long[] all = memory.atLeast(next[terms.size()]);
     tokens.accept(
         (rank, doc, position) -> all[next[rank]++] = (long) doc << Integer.SIZE | position);
     ends = next;

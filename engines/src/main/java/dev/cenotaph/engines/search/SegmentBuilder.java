@@ -9,11 +9,15 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.SlowCodecReaderWrapper;
+import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.SingleInstanceLockFactory;
 
 /** Turns buffers into Lucene segments, in memory, where nothing can read them yet. */
 final class SegmentBuilder {
+  private static final int BLOCK_BITS = 18;
+
   /** A segment of one document, from which the others take their schema. It holds only heap. */
   private final LeafReader model;
 
@@ -29,8 +33,16 @@ final class SegmentBuilder {
     return new BufferReader(model, contents);
   }
 
-  Directory build(BufferReader.Contents contents) throws IOException {
-    Directory memory = new ByteBuffersDirectory();
+  /** The segment lies in the scratch memory, until that is next used. */
+  Directory build(BufferReader.Contents contents, Scratch scratch) throws IOException {
+    scratch.releaseBlocks();
+    Directory memory =
+        new ByteBuffersDirectory(
+            new SingleInstanceLockFactory(),
+            () ->
+                new ByteBuffersDataOutput(
+                    BLOCK_BITS, BLOCK_BITS, scratch::block, ByteBuffersDataOutput.NO_REUSE),
+            ByteBuffersDirectory.OUTPUT_AS_MANY_BUFFERS);
     try (IndexWriter writer = writer(memory)) {
       writer.addIndexes(SlowCodecReaderWrapper.wrap(reader(contents)));
     }

@@ -1,6 +1,7 @@
 package dev.cenotaph.engines.search;
 
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
@@ -42,6 +43,11 @@ final class ShortWords {
     pending = ArrayUtil.grow(pending, pendingEnd + 2);
     pending[pendingEnd++] = pack(word);
     pending[pendingEnd++] = field.reserveToken();
+  }
+
+  void clear() {
+    Arrays.fill(table, 0);
+    size = 0;
   }
 
   void endDocument() {

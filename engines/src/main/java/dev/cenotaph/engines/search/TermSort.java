@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.engines.search.InvertedField.SortedTerms;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -22,17 +21,18 @@ final class TermSort {
   /** Some bytes of a term, above its number. */
   private final long[] keys;
 
-  private TermSort(int count, SortedTerms.Lookup terms) {
+  private TermSort(long[] keys, SortedTerms.Lookup terms) {
     this.terms = terms;
-    keys = LongStream.range(0, count).toArray();
+    this.keys = keys;
   }
 
   /** The numbers below the count, by their terms, and rising where those are equal. */
-  static int[] order(int count, SortedTerms.Lookup terms) {
+  static int[] order(int count, SortedTerms.Lookup terms, Scratch.Longs memory) {
     checkArgument(count <= NUMBER_MASK, "Too many terms: %s", count);
-    TermSort sort = new TermSort(count, terms);
-    sort.sort(0, count, 0);
-    return Arrays.stream(sort.keys).mapToInt(key -> (int) (key & NUMBER_MASK)).toArray();
+    long[] keys = memory.atLeast(count);
+    Arrays.setAll(keys, number -> number);
+    new TermSort(keys, terms).sort(0, count, 0);
+    return Arrays.stream(keys, 0, count).mapToInt(key -> (int) (key & NUMBER_MASK)).toArray();
   }
 
   /** The terms in the range agree in their first {@code depth} bytes. */

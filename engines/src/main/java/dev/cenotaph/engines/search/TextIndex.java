@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
@@ -47,8 +48,12 @@ final class TextIndex implements Closeable {
   private final Analyzer analyzer = new StandardAnalyzer();
   private final Words words = new Words(analyzer);
   private final SegmentBuilder builder = new SegmentBuilder();
+  private final Scratch scratch = new Scratch();
   private final LuceneIndex index;
   private final ThreadLoop thread = new ThreadLoop("search-indexer");
+
+  /** While any runs, it may be reading a buffer that has since been indexed. */
+  private final AtomicInteger queries = new AtomicInteger();
 
   // All guarded by this.
   private Buffer open = new Buffer();
@@ -107,6 +112,16 @@ final class TextIndex implements Closeable {
   /** The rows that match best, among those that the filter shows. */
   List<Documents.Source> search(String text, int limit, ReadFilter filter) throws IOException {
     Query query = Queries.parse(text, analyzer);
+    queries.incrementAndGet();
+    try {
+      return search(query, limit, filter);
+    } finally {
+      queries.decrementAndGet();
+    }
+  }
+
+  private List<Documents.Source> search(Query query, int limit, ReadFilter filter)
+      throws IOException {
     List<BufferSearch> buffered;
     DirectoryReader indexed;
     // The index's lock keeps the sealed buffer from entering it between the two steps.
@@ -242,16 +257,17 @@ final class TextIndex implements Closeable {
       buffer = open;
       view = buffer.view();
       indexed = openIndexed;
+      // The last sealed buffer is empty by now.
+      open = sealed;
       sealed = buffer;
       sealedIndexed = indexed;
-      open = new Buffer();
       openIndexed = new CompletableFuture<>();
       openTokensScanned = 0;
       requested = false;
       notifyAll();
     }
-    Inversion inversion = new Inversion(view, buffer.text.terms);
-    try (Directory segment = builder.build(inversion.contents())) {
+    Inversion inversion = new Inversion(view, buffer.text.terms, scratch);
+    try (Directory segment = builder.build(inversion.contents(), scratch)) {
       for (List<Selection> some : Iterables.partition(inversion.rows(), REPLACED_AT_ONCE)) {
         index.remove(some);
       }
@@ -266,7 +282,11 @@ final class TextIndex implements Closeable {
   private synchronized List<Selection> retireSealed() {
     List<Selection> removed = List.copyOf(late);
     late.clear();
-    sealed = new Buffer();
+    if (queries.get() == 0) {
+      sealed.clear();
+    } else {
+      sealed = new Buffer();
+    }
     return removed;
   }
 }

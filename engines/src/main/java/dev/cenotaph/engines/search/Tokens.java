@@ -16,16 +16,16 @@ final class Tokens {
   }
 
   /** A copy of these documents, in this order, with new numbers for their terms. */
-  Tokens only(int[] docs, int[] newNumbers) {
+  Tokens only(int[] docs, int[] newNumbers, Scratch scratch) {
     int[] newStarts = new int[docs.length + 1];
     for (int i = 0; i < docs.length; i++) {
       newStarts[i + 1] = newStarts[i] + length(docs[i]);
     }
-    int[] copied = new int[newStarts[docs.length]];
+    int[] copied = scratch.tokens(newStarts[docs.length]);
     for (int i = 0; i < docs.length; i++) {
       System.arraycopy(terms, first(docs[i]), copied, newStarts[i], length(docs[i]));
     }
-    for (int token = 0; token < copied.length; token++) {
+    for (int token = 0; token < newStarts[docs.length]; token++) {
       copied[token] = newNumbers[copied[token]];
     }
     return new Tokens(copied, newStarts, docs.length);
