@@ -1,6 +1,7 @@
 # The fence inside PostgreSQL
 
-All figures are from PostgreSQL 15 on 12 cores of a shared machine, at load averages of 30 to 250.
+All figures are from a shared machine, and from PostgreSQL 15 unless they say otherwise. The first table is from 12 cores
+at load averages of 30 to 250. What it took to make the fence cheaper is in [postgres-cost.md](postgres-cost.md).
 
 ## What the usual trigger gets wrong
 
@@ -27,7 +28,7 @@ random in one pgbench run. Separate runs were useless: the unfenced table alone 
 | Only the skipped trigger, and a policy of `true` | 70 | 575 |
 
 In a quieter moment the chosen design took 40 against 28 for one row. Inlining the lease check gave 39, and 694 against 705
-for 100 rows. A hash index on the fences was slower: 44 and 832. No variant meets the goal of 10%; the look-up alone costs
+for 100 rows. A hash index on the fences seemed slower, at 44 and 832, and won when it was measured again. No variant meets the goal of 10%; the look-up alone costs
 18% of a batch. We had guessed that the policy would add about 10 µs to a statement and meet the goal. An extension in C with
 the fences in shared memory is the next thing to try, but managed servers could not install it.
 
@@ -64,6 +65,20 @@ is a random number, with about one chance in 10^14 of falling within the next mi
 A non-transactional logical message needs `wal_level = logical` and a slot, which fills the disk when the agent dies. `dblink`
 commits a row before the error is raised, and needs no restart. Its role is made by the agent, because dumps hold no roles.
 
+That row was first called the record, and a restore within the agent's 100 ms poll lost it, although the client had been
+told `CE001`. The fault run excused such refusals. Three ways to close the gap were weighed, and the last was built:
+
+- The Java library sends the event to the agent. That leaves out every other language, and the agent has no spool open
+  while its store is away, which is when it is needed.
+- The library sends it to the authority. That would cover a dead agent too, but any writer's token could then forge events,
+  or claim the ids of real ones and so suppress them.
+- The statement waits until the agent has taken the row. This holds for every client and trusts none. With no agent, the
+  answer is `CE003`, which claims no record, like a built-in store's 429.
+
+The wait is skipped if the agent's connection is gone or the oldest event is 3 s old, so a dead agent does not stall every
+write. A client that was refused 200 times in a row waited 134 ms for the first and 37 ms at the median, on 18.6 at a
+load average of 86.
+
 ## Purge
 
 Only a rewrite clears the bytes, and it locks the table, so it is off until the team allows it, and nothing is reported as
@@ -72,6 +87,31 @@ samples, and WAL segments that a checkpoint keeps for reuse.
 
 ## The fault run
 
-Three clients, one at each isolation level, wrote through a crash, a killed agent, a dump restore, a base backup and a
-promotion: 3,342 writes, 1,741 refusals and 32 erasures, with no violation. Refusals that a restore could have taken before
-they were shipped are excused by the checker, and that is a real boundary.
+Three clients, one at each isolation level, write through a crash, a killed agent, a dump restore, a base backup and a
+promotion, with 32 erasures. On 15 that was 1,778 writes and 911 refusals, and on 18.6 it was 2,089 and 975, with no
+violation. The run no longer waits for refusals to be shipped before a restore, and its judge excuses none.
+
+## What a second reading found
+
+The first tests used a plain schema on a stock server. Reading the code against what PostgreSQL does found these, and a test
+reproduced each before it was fixed.
+
+| Fault | Cause |
+|---|---|
+| A restored database never opened | The sweep's `ON DELETE SET NULL` updated another subject's row, which needed a lease, which needed the sweep |
+| A team's delete trigger failed every sweep | It inherited the agent's `search_path` and `row_security = off`, and its writes for the erased subject were refused |
+| A sweep did not wait for rows in a new child table | The agent cannot see an uncommitted table, so did not list its lock. The event trigger now locks the root. |
+| A table that refers to itself lost all of a subject's rows in one statement | Cycles were judged by table. They are now judged by row. |
+| An app could delete the fences | `ALTER DEFAULT PRIVILEGES` applies to our tables too |
+| Emptied fences went unnoticed | The position was in another table |
+| A view on a superuser's view let stale writes in unnoticed | The doctor looked one level deep |
+| A data-only restore repeated refusals' ids, so the audit log would drop them | The boot id changed only with the server's start |
+| Old snapshots failed after the agent restarted | They read the link's previous password |
+| The agent could not start under `PUBLICATION FOR ALL TABLES` | One of our tables had no key |
+| A closed database failed with 42P22, unaudited | The subject column had its own collation |
+| On 18, `transaction_timeout` ended the agent's long transactions | It did not exist in 15 |
+| A partition made by `CREATE SCHEMA` was left unfenced | The event trigger's tags |
+| A bad URL put its password in the error | The driver quotes it |
+
+Suspected, and found sound: a writer that runs `PREPARE TRANSACTION` while a sweep waits for it keeps its place in `pg_locks`;
+`ON UPDATE CASCADE` skips the policy but meets the trigger; `MERGE` and `COPY` are judged under old snapshots.

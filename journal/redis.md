@@ -39,15 +39,27 @@ pass: 200,000 keys in 1.2 million took 6.1 s.
 
 Redis cannot make the event durable, and a report from the app would miss the late write of one that has died. The script
 queues the event, and the app answers only once the agent has it on disk. It polls for that, since a blocking pop would
-let eight refusals hold the whole default pool and stall other subjects. A closed cache answers at once with an outcome
-that does not claim a record, because its agent may be the thing that is down.
+let eight refusals hold the whole default pool and stall other subjects. A closed cache first answered at once, with an
+outcome that claimed no record, because its agent might be the thing that is down. But a flush closes the cache and is also
+what loses events. It now waits like any other refusal, unless the oldest queued event shows that the agent has been away
+for 3 s.
+
+## A run is not enough
+
+A primary that is demoted keeps its `run_id`. If it then follows a replica that was promoted while behind, it gets back its
+own unexpired lease with older fences, and the agent cannot write there to end it. A test read an erased subject that way.
+Checking the role would need a second `INFO` section in every call. Leaving `no-writes` off the read script costs nothing,
+and makes any read-only replica refuse it.
+
+The same reading found that a missing permission was reported as an overload, to be retried for ever, and that one for
+`PEXPIRE` would fail after the value was stored, since a script is not undone. The script now checks first.
 
 ## What the fault run showed
 
 Its first version passed, and the agent's log showed that it had proved less than it seemed to. It deleted the fences
 straight after the restore, before the agent had reconnected, so the agent saw an empty store and never an old one. The
-run now waits for service between the two.
+run now waits for service between the two, and then repeats them with no wait, which is a case of its own.
 
-The corrected run had 27 erasures, 2,385 accepted writes, 634 refusals (each found in the audit log by its boot id and
-sequence) and 3,397 calls that failed while the cache was closed or down, with no violation. Its log shows the restore
-as "predates 3 fences", and the deletion as "predates 24". The contract and fence tests also pass on Valkey 9.1.0.
+On Valkey 9.1.0 the run had 36 erasures, 4,340 accepted writes, 1,303 refusals and 173 more by a closed cache (each found in
+the audit log by its boot id and sequence), and 2,741 calls that failed, with no violation. Its log shows the restore as
+"predates 3 fences", the deletion as "predates 24", and both together as "predates 33". It passes on Redis 7.0.15 too.
