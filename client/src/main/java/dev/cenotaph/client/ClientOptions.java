@@ -16,7 +16,7 @@ import java.time.Duration;
 public record ClientOptions(
     Duration deadline, Duration linger, int maxWritesPerNode, long maxBytesPerNode) {
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(15), Duration.ofMillis(6), 65_536, 32 << 20);
+      new ClientOptions(Duration.ofSeconds(15), Duration.ofMillis(8), 65_536, 32 << 20);
 
   public ClientOptions {
     checkArgument(deadline.toMillis() > 0, "The deadline must be at least 1 ms");

@@ -41,6 +41,7 @@ public final class Jvm {
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:LoopOptsCount=5");
 
+  private static final int FIRST_JAVA_WITHOUT_PREVENTIVE_GC = 20;
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
 
   private Jvm() {}
@@ -94,6 +95,10 @@ public final class Jvm {
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
             : fewShortPauses(heapMib));
+    if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_PREVENTIVE_GC) {
+      // Those collections copy all of the old generation's candidates in one long pause.
+      options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UsePreventiveGC"));
+    }
     if (nodes * CORES_FOR_FULL_COMPILING > cores) {
       options.addAll(BRIEF_COMPILING);
     }
@@ -107,11 +112,13 @@ public final class Jvm {
   private static List<String> fewShortPauses(long heapMib) {
     return List.of(
         "-XX:+UseG1GC",
-        "-Xms" + heapMib * 2 / 7 + "m",
-        "-Xmn" + heapMib / 7 + "m",
+        "-Xms" + heapMib * 3 / 7 + "m",
+        "-Xmn" + heapMib / 5 + "m",
         "-XX:MaxTenuringThreshold=1",
         "-XX:+AlwaysPreTouch",
         "-XX:MaxGCPauseMillis=10",
+        "-XX:G1HeapRegionSize=4m",
+        "-XX:G1MixedGCCountTarget=32",
         "-XX:-UseDynamicNumberOfCompilerThreads");
   }
 

@@ -148,7 +148,8 @@ public final class ErasureTraffic {
             .handle(
                 (results, failure) -> {
                   if (failure == null) {
-                    acknowledged(batch, results, sentUs);
+                    long ackedUs = run.clock.nowUs();
+                    run.tasks.aside(() -> acknowledged(batch, results, sentUs, ackedUs));
                   } else {
                     batch.forEach(
                         erasure ->
@@ -167,8 +168,8 @@ public final class ErasureTraffic {
     }
   }
 
-  private void acknowledged(List<Erasure> batch, List<EraseResult> results, long sentUs) {
-    long ackedUs = run.clock.nowUs();
+  private void acknowledged(
+      List<Erasure> batch, List<EraseResult> results, long sentUs, long ackedUs) {
     for (int i = 0; i < batch.size(); i++) {
       Erasure erasure = batch.get(i);
       long id = results.get(i).getErasureId();
@@ -216,6 +217,11 @@ public final class ErasureTraffic {
       meanwhile.close(erasure.completeUs);
     }
     run.history.add(new Event.Complete(subject, TOMBSTONE, erasure.completeUs));
+    run.tasks.aside(() -> countAndReopen(erasure));
+  }
+
+  private void countAndReopen(Erasure erasure) {
+    int subject = erasure.target.subject();
     counting.submit(
         () -> {
           CompletableFuture<Void> counted = probes.countEverywhere(subject);

@@ -29,6 +29,8 @@ public final class Tasks implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool(named("bench-%d"));
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(2, named("timer-%d"), new ThreadPoolExecutor.DiscardPolicy());
+  private final ExecutorService aside =
+      new ScheduledThreadPoolExecutor(2, named("aside-%d"), new ThreadPoolExecutor.DiscardPolicy());
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   /** Work that may block. */
@@ -54,6 +56,14 @@ public final class Tasks implements AutoCloseable {
           }
         });
     return done;
+  }
+
+  /**
+   * For what follows a rare request. Its first run loads classes for tens of milliseconds, which on
+   * a network thread would count against every write on that thread.
+   */
+  void aside(Runnable step) {
+    watch(CompletableFuture.runAsync(step, aside));
   }
 
   /** Runs a short step, which must not block, after a delay. */
@@ -128,6 +138,7 @@ public final class Tasks implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    aside.shutdownNow();
     threads.shutdownNow();
     // One that is still running by then is stuck in a request, and is a daemon.
     boolean unused =

@@ -16,5 +16,5 @@ public record Tuning(
     Duration checkpointInterval,
     long checkpointRecords) {
   public static final Tuning DEFAULT =
-      new Tuning(32L << 20, 256L << 20, 1L << 30, Duration.ofSeconds(30), 1_000_000);
+      new Tuning(8L << 20, 256L << 20, 1L << 30, Duration.ofSeconds(30), 1_000_000);
 }

@@ -37,7 +37,7 @@ final class SegmentFile implements Closeable {
   private static final int VERSION = 1;
   private static final int FRAME_MAGIC = 0xf7a3e0c1;
   private static final int BLOCK_BYTES = 64 << 10;
-  private static final int ZEROS_PER_SYNC = 4 << 20;
+  private static final int ZEROS_PER_SYNC = 1 << 20;
 
   /** A frame header whose checksum holds, and where it is. */
   record Header(long position, int length, long after, long last, long fencePosition, int crc) {

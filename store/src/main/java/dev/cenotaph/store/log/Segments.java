@@ -148,6 +148,14 @@ final class Segments {
     return next == null ? Long.MAX_VALUE : next;
   }
 
+  /**
+   * Where the segment starts that follows this share of those before an offset, and at least one.
+   */
+  long startAfterShare(long offset, int oneIn) {
+    List<Long> starts = List.copyOf(sequences.headMap(offset, true).keySet());
+    return starts.size() < 2 ? offset : starts.get(Math.max(1, starts.size() / oneIn));
+  }
+
   /** Segments' sequence numbers, by the offset that each comes after. */
   Map<Long, Long> startingBefore(long offset) {
     return new TreeMap<>(sequences.headMap(offset));

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One log folder. It can be read once it is open, and written once it has {@link #begin begun}. */
 public final class WriteLog implements Closeable {
+  private static final int STEPS_TO_DROP_ALL = 32;
+
   /** How a data folder or backup stands to this log. */
   public enum Fit {
     /** The log holds everything that follows it. */
@@ -156,6 +158,14 @@ public final class WriteLog implements Closeable {
       segments.dropOldest();
     }
     files.deleteThrough(startOffset());
+  }
+
+  /**
+   * Like {@link #dropThrough}, but takes only one step of the way. A disk that is told of freed
+   * blocks holds up every sync meanwhile, so a call frees little, and more if it has fallen behind.
+   */
+  public void dropTowards(long offset, long keepBytes) throws IOException {
+    dropThrough(segments.startAfterShare(offset, STEPS_TO_DROP_ALL), keepBytes);
   }
 
   /**

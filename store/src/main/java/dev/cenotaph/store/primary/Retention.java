@@ -24,7 +24,7 @@ final class Retention {
     if (!usable.isEmpty()) {
       // Every retained backup, and the data folder after a crash, can still roll forward.
       long needed = Math.min(usable.get(0).marker().offset(), session.checkpointOffset());
-      log.dropThrough(needed, parts.tuning().keepLogBytes());
+      log.dropTowards(needed, parts.tuning().keepLogBytes());
       Backup newest = usable.get(usable.size() - 1);
       covered = newest.marker().offset();
       allowedBytes = Math.max(allowedBytes, newest.bytes() / STORE_BYTES_PER_LOG_BYTE);
