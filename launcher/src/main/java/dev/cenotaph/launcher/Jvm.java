@@ -108,6 +108,7 @@ public final class Jvm {
   /**
    * A request's objects die young and the rest live long, so a large young generation that promotes
    * at once copies little, and rarely. Touching it first keeps page faults off the write path.
+   * The heap never shrinks, because growing it again would touch it during a pause.
    */
   private static List<String> fewShortPauses(long heapMib) {
     return List.of(
@@ -116,6 +117,7 @@ public final class Jvm {
         "-Xmn" + heapMib / 5 + "m",
         "-XX:MaxTenuringThreshold=1",
         "-XX:+AlwaysPreTouch",
+        "-XX:MaxHeapFreeRatio=100",
         "-XX:MaxGCPauseMillis=10",
         "-XX:G1HeapRegionSize=4m",
         "-XX:G1MixedGCCountTarget=32",
