@@ -77,7 +77,7 @@ public final class Bench {
           new Session(
               started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
       try {
-        session.run(options.startAt());
+        session.run(options);
       } finally {
         started.tasks.close();
       }

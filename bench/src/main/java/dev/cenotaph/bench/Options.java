@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param basePort a fresh cluster's first port, or null to find free ones
  * @param lease what every store of a fresh cluster holds, or null for none
  * @param startAt when the warm-up begins, or null for as soon as set-up is done
+ * @param purgeEveryS how often to ask every store to purge, or null to leave it to their deadlines
  * @param keep whether to keep the folder of a run that passes
  */
 public record Options(
@@ -23,4 +24,5 @@ public record Options(
     @Nullable Integer basePort,
     @Nullable Lease lease,
     @Nullable Instant startAt,
+    @Nullable Integer purgeEveryS,
     boolean keep) {}

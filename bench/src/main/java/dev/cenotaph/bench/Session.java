@@ -66,14 +66,14 @@ final class Session {
     audit = new AuditTrail(run, clients, site.folder().resolve("refusals"));
   }
 
-  void run(@Nullable Instant startAt) throws IOException, InterruptedException {
+  void run(Options options) throws IOException, InterruptedException {
     startCluster();
     run.tasks.start(progress::keepReporting);
     setUp();
-    if (startAt != null) {
-      await(startAt);
+    if (options.startAt() != null) {
+      await(options.startAt());
     }
-    sendTraffic();
+    sendTraffic(options.purgeEveryS());
     settle();
     inspect();
   }
@@ -133,7 +133,7 @@ final class Session {
     run.clock.sleepUntil(run.clock.us(startAt));
   }
 
-  private void sendTraffic() throws InterruptedException {
+  private void sendTraffic(@Nullable Integer purgeEveryS) throws InterruptedException {
     run.clock.startTraffic(run.workload.warmupS(), run.workload.durationS());
     lastStatusUs = run.clock.nowUs();
     progress.phase("warming up", this::status);
@@ -144,6 +144,9 @@ final class Session {
     parts.add(run.tasks.start(erasures::send));
     parts.add(run.tasks.start(this::measureCpu));
     replicas.forEach(replica -> parts.add(run.tasks.start(replica::sample)));
+    if (purgeEveryS != null) {
+      parts.add(run.tasks.start(() -> keepPurging(purgeEveryS)));
+    }
     if (faults != null) {
       parts.addAll(faults.start(erasures));
     }
@@ -159,6 +162,13 @@ final class Session {
     report.addCpu("bench", ownCpu().minus(own), run.meters);
     if (processes != null) {
       report.addCpu("server", processes.cpu().minus(servers), run.meters);
+    }
+  }
+
+  private void keepPurging(int everyS) throws IOException, InterruptedException {
+    for (int atS = 1; atS < run.workload.durationS(); atS += everyS) {
+      run.clock.sleepUntil(run.clock.atUs(atS));
+      operator.purge();
     }
   }
 

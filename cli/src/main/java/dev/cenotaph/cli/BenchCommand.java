@@ -87,6 +87,12 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Integer rideThroughS;
 
   @Option(
+      names = "--purge-every-s",
+      paramLabel = "N",
+      description = "Ask every store to purge each N s of the measured time.")
+  @Nullable Integer purgeEveryS;
+
+  @Option(
       names = "--lease-s",
       paramLabel = "N",
       description =
@@ -132,6 +138,7 @@ final class BenchCommand implements Callable<Integer> {
     checkArgument(
         cluster == null || (basePort == null && lease == null),
         "--base-port, --ride-through-s and --lease-s are for a fresh cluster");
+    checkArgument(purgeEveryS == null || purgeEveryS > 0, "--purge-every-s must be at least 1");
     // The JDK keeps five idle connections to a server, and would open a new one for most look-ups.
     System.setProperty("http.maxConnections", Integer.toString(FinalLookups.SUBJECTS_AT_ONCE));
     Workload toRun = Workload.read(workload).with(seed, durationS, writesPerS);
@@ -140,7 +147,9 @@ final class BenchCommand implements Callable<Integer> {
       toRun = toRun.sliced(Slice.parse(slice));
     }
     return Bench.run(
-        new Options(toRun, cluster, dir, basePort, lease, startAt, keep), Commands::new, log);
+        new Options(toRun, cluster, dir, basePort, lease, startAt, purgeEveryS, keep),
+        Commands::new,
+        log);
   }
 
   private @Nullable Lease lease() {
@@ -195,6 +204,11 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public String leader() throws IOException {
       return http.leader();
+    }
+
+    @Override
+    public void purge() throws IOException {
+      http.purge(null);
     }
 
     @Override

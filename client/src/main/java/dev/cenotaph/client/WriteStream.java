@@ -31,6 +31,10 @@ final class WriteStream {
   private static final int WORTHWHILE_BYTES = 64 << 10;
   private static final int WORTHWHILE_WHEN_CROWDED = 512;
   private static final long OVERLAP_MEMORY_NANOS = 1_000_000_000;
+
+  /** A batch that holds only refused writes is silent until they are audited. */
+  private static final int SILENT_BATCHES_ON_BEAT = 4;
+
   private static final int MAX_LINGERS = 8;
   private static final int MAX_BATCH_WRITES = 2048;
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -167,7 +171,7 @@ final class WriteStream {
     }
     if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
       return queue.size() >= WORTHWHILE_WHEN_CROWDED
-          || (ticking && on.sent.silentBatches(MAX_LINGERS) < 2)
+          || (ticking && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_ON_BEAT)
           || (ticking && lingered(on, nowNanos - queue.element().queuedAtNanos));
     }
     return !on.sent.awaitsReply()

@@ -107,8 +107,8 @@ public final class Jvm {
 
   /**
    * A request's objects die young and the rest live long, so a large young generation that promotes
-   * at once copies little, and rarely. Touching it first keeps page faults off the write path.
-   * The heap never shrinks, because growing it again would touch it during a pause.
+   * at once copies little, and rarely. Touching it first keeps page faults off the write path. The
+   * heap never shrinks, because growing it again would touch it during a pause.
    */
   private static List<String> fewShortPauses(long heapMib) {
     return List.of(

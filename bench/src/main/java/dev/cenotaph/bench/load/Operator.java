@@ -26,6 +26,9 @@ public interface Operator {
   /** The name of the node that leads the fence log. */
   String leader() throws IOException;
 
+  /** Asks every store to purge, and does not wait for that. */
+  void purge() throws IOException;
+
   void backup(String node) throws IOException;
 
   /** Restores the newest backup onto a stopped node on this machine, and says when it was taken. */
