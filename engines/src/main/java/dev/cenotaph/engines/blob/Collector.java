@@ -67,7 +67,7 @@ record Collector(RowEngine index, Packs packs, Shelf shelf) {
     if (!doomed.isEmpty()) {
       // A crash must not bring back a row that names one of these.
       shelf.flush();
-      packs.delete(doomed);
+      packs.delete(doomed, throttle);
     }
     return census.rows();
   }

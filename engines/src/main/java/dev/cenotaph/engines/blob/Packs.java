@@ -7,10 +7,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Freeing;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.TrickleFile;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +88,25 @@ final class Packs {
     DurableFiles.sync(to);
   }
 
-  synchronized void delete(Collection<Long> packs) throws IOException {
+  /** Slowly, and for one thread at a time. A reader that has a pack open can finish. */
+  void delete(Collection<Long> packs, Throttle throttle) throws IOException {
+    Freeing freeing = new Freeing();
     for (long pack : packs) {
-      Files.deleteIfExists(file(pack));
+      long size = withdraw(pack);
+      try {
+        freeing.unlink(file(pack));
+      } catch (IOException e) {
+        sealedSizes.put(pack, size);
+        throw e;
+      }
+      DurableFiles.sync(folder);
+      throttle.rest();
     }
-    DurableFiles.sync(folder);
-    sealedSizes.keySet().removeAll(packs);
+  }
+
+  /** Waits for a snapshot in progress, and keeps the pack out of the next. */
+  private synchronized long withdraw(long pack) {
+    return Objects.requireNonNull(sealedSizes.remove(pack));
   }
 
   private ByteString readUnchecked(Extent extent) throws IOException {
