@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -19,43 +20,51 @@ final class FenceIndex {
   static final long MAX_POSITION = 0xffff_ffffL;
 
   private static final int TABLES = 256;
-  private static final int LOAD_PARTS = 16;
   private static final long[] NO_POSITIONS = {};
 
   private final AtomicReferenceArray<AtomicLongArray> tables = new AtomicReferenceArray<>(TABLES);
   private final int[] sizes = new int[TABLES];
 
-  FenceIndex() {
-    AtomicLongArray empty = new AtomicLongArray(2);
-    for (int i = 0; i < TABLES; i++) {
-      tables.set(i, empty);
+  /** The entries of consecutive ids, sorted by table, for one index to take. */
+  static final class Stretch {
+    private final long[][] byTable = new long[TABLES][];
+
+    Stretch(long[] hashes, long firstPosition) {
+      int[] counts = new int[TABLES];
+      for (long hash : hashes) {
+        counts[tableOf(hash)]++;
+      }
+      Arrays.setAll(byTable, which -> new long[counts[which]]);
+      for (int i = 0; i < hashes.length; i++) {
+        int which = tableOf(hashes[i]);
+        byTable[which][--counts[which]] = entry(hashes[i], firstPosition + i);
+      }
     }
   }
 
-  /** Adds the ids with these hashes at consecutive positions, using every core if they are many. */
-  void addAll(long[] hashes, long firstPosition) {
-    int parts = hashes.length < FenceSegment.CAPACITY ? 1 : LOAD_PARTS;
-    IntStream.range(0, parts)
-        .parallel()
+  /** Fills each table in one go, while it is in the processor's cache. Many use every core. */
+  FenceIndex(List<Stretch> stretches) {
+    IntStream all = IntStream.range(0, TABLES);
+    (stretches.size() > 1 ? all.parallel() : all)
         .forEach(
-            part -> {
-              for (int i = 0; i < hashes.length; i++) {
-                if ((hashes[i] & (TABLES - 1)) * parts / TABLES == part) {
-                  add(hashes[i], firstPosition + i);
+            which -> {
+              stretches.forEach(stretch -> sizes[which] += stretch.byTable[which].length);
+              AtomicLongArray table = new AtomicLongArray(lengthFor(sizes[which]));
+              for (Stretch stretch : stretches) {
+                for (long entry : stretch.byTable[which]) {
+                  insert(table, entry);
                 }
+                stretch.byTable[which] = NO_POSITIONS;
               }
+              tables.set(which, table);
             });
   }
 
-  /**
-   * Each table is two entries short of a power of two, so that its header wastes no region of the
-   * heap.
-   */
   void add(long hash, long position) {
-    int which = (int) hash & (TABLES - 1);
+    int which = tableOf(hash);
     AtomicLongArray table = tables.get(which);
-    if (++sizes[which] == 1 || sizes[which] * 4L > table.length() * 3L) {
-      AtomicLongArray larger = new AtomicLongArray(table.length() * 2 + 2);
+    if (isCrowded(++sizes[which], table.length())) {
+      AtomicLongArray larger = new AtomicLongArray(lengthFor(sizes[which]));
       for (int i = 0; i < table.length(); i++) {
         if (table.getPlain(i) != 0) {
           insert(larger, table.getPlain(i));
@@ -64,12 +73,12 @@ final class FenceIndex {
       table = larger;
       tables.set(which, larger);
     }
-    insert(table, (hash & ~MAX_POSITION) | position);
+    insert(table, entry(hash, position));
   }
 
   /** The candidate positions, ascending. */
   long[] candidates(long hash) {
-    AtomicLongArray table = tables.get((int) hash & (TABLES - 1));
+    AtomicLongArray table = tables.get(tableOf(hash));
     long[] found = NO_POSITIONS;
     long entry;
     for (int i = home(table, hash); (entry = table.get(i)) != 0; i = next(table, i)) {
@@ -80,6 +89,29 @@ final class FenceIndex {
     }
     Arrays.sort(found);
     return found;
+  }
+
+  /**
+   * Two entries short of a power of two, so that the array's header wastes no region of the heap.
+   */
+  private static int lengthFor(int size) {
+    int length = 2;
+    while (isCrowded(size, length)) {
+      length = 2 * length + 2;
+    }
+    return length;
+  }
+
+  private static boolean isCrowded(int size, int length) {
+    return size * 4L > length * 3L;
+  }
+
+  private static int tableOf(long hash) {
+    return (int) hash & (TABLES - 1);
+  }
+
+  private static long entry(long hash, long position) {
+    return (hash & ~MAX_POSITION) | position;
   }
 
   private static void insert(AtomicLongArray table, long entry) {

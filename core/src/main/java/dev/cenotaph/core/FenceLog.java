@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
@@ -29,7 +28,7 @@ public final class FenceLog implements AutoCloseable {
 
   private final Disk disk;
   private final byte[] origin;
-  private final FenceIndex index = new FenceIndex();
+  private final FenceIndex index;
   private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
   private long indexed;
   private int syncedSegments;
@@ -45,9 +44,11 @@ public final class FenceLog implements AutoCloseable {
   public FenceLog(Disk disk, String clusterId, long limit) {
     this.disk = disk;
     origin = Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asBytes();
+    List<FenceIndex.Stretch> stretches = new ArrayList<>();
     while (segments.isEmpty() || last().count() == FenceSegment.CAPACITY) {
-      loadSegments(limit);
+      loadSegments(limit, stretches);
     }
+    index = new FenceIndex(stretches);
     noReopeningAfter = indexed;
     head = head(indexed, last().hash());
   }
@@ -168,10 +169,10 @@ public final class FenceLog implements AutoCloseable {
     segments.forEach(segment -> segment.file().close());
   }
 
-  private record Loaded(FenceSegment segment, LongStream.Builder idHashes) {}
+  private record Loaded(FenceSegment segment, FenceIndex.Stretch entries) {}
 
   /** Loads the next few files side by side, and deletes any that follow the log's end. */
-  private void loadSegments(long limit) {
+  private void loadSegments(long limit, List<FenceIndex.Stretch> stretches) {
     int first = segments.size();
     List<Disk.File> files = new ArrayList<>();
     do {
@@ -181,9 +182,8 @@ public final class FenceLog implements AutoCloseable {
     List<Loaded> loaded =
         IntStream.range(0, files.size())
             .parallel()
-            .mapToObj(i -> load(files.get(i), limit - (long) (first + i) * FenceSegment.CAPACITY))
+            .mapToObj(i -> load(files.get(i), (long) (first + i) * FenceSegment.CAPACITY, limit))
             .toList();
-    List<long[]> idHashes = new ArrayList<>();
     for (int i = 0; i < loaded.size(); i++) {
       FenceSegment segment = loaded.get(i).segment;
       byte[] hash = segments.isEmpty() ? origin : last().hash();
@@ -193,19 +193,19 @@ public final class FenceLog implements AutoCloseable {
       } else if (segment.follows(hash)) {
         segment.cutTail();
         segments.add(segment);
-        idHashes.add(loaded.get(i).idHashes.build().toArray());
+        stretches.add(loaded.get(i).entries);
+        indexed += segment.count();
       } else {
         segments.add(new FenceSegment(segment.file(), hash));
       }
     }
-    long[] all = Longs.concat(idHashes.toArray(long[][]::new));
-    index.addAll(all, indexed + 1);
-    indexed += all.length;
   }
 
-  private static Loaded load(Disk.File file, long limit) {
+  private static Loaded load(Disk.File file, long before, long limit) {
     LongStream.Builder hashes = LongStream.builder();
-    return new Loaded(new FenceSegment(file, limit, id -> hashes.add(FenceIndex.hash(id))), hashes);
+    FenceSegment segment =
+        new FenceSegment(file, limit - before, id -> hashes.add(FenceIndex.hash(id)));
+    return new Loaded(segment, new FenceIndex.Stretch(hashes.build().toArray(), before + 1));
   }
 
   private FenceSegment last() {
