@@ -50,11 +50,7 @@ started by `up` are still in separate sessions.
 
 ## Erasures in bulk
 
-Set-up should complete 100,000 erasures a second. Its 100,000 take 4.3 to 4.8 s on an idle machine, up from 5.3 to 6.7 s.
-With 1.5M, on a shared machine, the first 5 s completed 30,000 and the rest ran at a steady 35,000/s. Early in that run the
-compilers took a third of the CPU, because every JVM meets this path cold. The busiest node profiled was the blob store, which
-spends 40% of its samples asking the file system for each absent subject's folder, twice, in one lane. Listing a bucket once
-for a large batch, and more than 40,000 erasures in flight, are the next things to try.
+See `bulk-erasure.md`.
 
 ## Wrong guesses
 

@@ -34,3 +34,13 @@ The estimate for opening 40M entries was 7 s: 4 for SHA-256 and 3 for the index.
 thread, and each insert missed the cache several times. Each segment now starts with the hash before it, so segments are
 checked side by side and their links afterwards, and the index's 256 tables are filled in parallel. That takes 3.4 s on
 32 cores and 6.6 s with the JVM limited to 4.
+
+## On a running cluster
+
+Measured again under a node's JVM options, which limit inlining and show it four cores, on a shared machine, one run each.
+
+| 40M UUIDs | Before | After | Why |
+|---|--:|--:|---|
+| Heap for each | 21.6 bytes | 14.9 | A table of exactly 2 MiB, with its header, took three of G1's regions. Tables are now two entries shorter. |
+| CPU to check and append | 53 s | 38 s | The chain is hashed in one buffer, and hex digits are read from a table. |
+| CPU to open | 28 s | 15 s | The same, and the index is built a table at a time, at its final size (that step alone: from 22 s). |

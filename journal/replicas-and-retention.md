@@ -32,8 +32,8 @@ primary moves the log's start past every replica, and they then reseed by the or
 
 A backup at every fixed amount of log would make the total cost quadratic in the store's size
 wherever a backup must copy, so the interval grows to a quarter of the last backup. Replicas do not
-hold the log back, because a dead one would fill the disk. Instead 128 MiB is always kept, so that two
-backups in quick succession do not make a healthy replica reseed.
+hold the log back, because a dead one would fill the disk. Instead 1 GiB is always kept, so that a
+replica that is a minute or two behind at full rate replays rather than reseeds. It was 128 MiB: see `bulk-erasure.md`.
 
 After 4.8 million writes of 200 bytes the data took 1,143 MiB and the log 272 MiB. The two backups
 took 1,212 MiB beyond what they shared with the data: RocksDB had compacted away the files that they
