@@ -1,0 +1,293 @@
+package dev.cenotaph.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Participant.Status;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a node from its start to serving, and keeps its {@link Condition}.
+ *
+ * <p>It commits a new incarnation, compares the engine's progress with what the node has confirmed,
+ * fetches the fences that it lacks, and sweeps again whatever a restore brought back. Then, once
+ * the store has opened, it serves. Gate loop only, except where it says otherwise.
+ */
+final class LifeCycle implements Barrier.Listener, FencedGate.Node {
+  private static final Logger LOG = LoggerFactory.getLogger(LifeCycle.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration WHILE_UNREGISTERED = Duration.ofSeconds(1);
+
+  /** A process that rejoins may go on as its node, but must not depose another. */
+  private static final long NO_INCARNATION = -1;
+
+  final Wiring parts;
+  private final Identity identity;
+  private final Settings settings;
+  private final Environment env;
+  private final @Nullable Custody custody;
+  private @Nullable Saga saga;
+  private volatile @Nullable Watch watch;
+  private long incarnation;
+  private Standing standing = Standing.CURRENT;
+  private boolean opened;
+  private volatile Condition condition = Condition.STARTING;
+  private volatile Status status = new Status(Condition.STARTING, 0, 0, 0, 0);
+
+  LifeCycle(Identity identity, Settings settings, Environment env, Participant.Storage storage) {
+    this.identity = identity;
+    this.settings = settings;
+    this.env = env;
+    custody = storage.custody();
+    parts = new Wiring(identity, settings, env, storage, this);
+  }
+
+  /** Any thread may call. */
+  Status status() {
+    return status;
+  }
+
+  /** Empty until the node has its incarnation. Any thread may call. */
+  Optional<Watch> watch() {
+    return Optional.ofNullable(watch);
+  }
+
+  void open() {
+    opened = true;
+    advance();
+  }
+
+  void begin() {
+    parts.audit.unspool();
+    tick();
+    parts
+        .tools
+        .engineWorker()
+        .call(
+            this::startRequest,
+            this::incarnate,
+            error -> {
+              throw new IllegalStateException("Cannot read the store's progress", error);
+            });
+  }
+
+  /** Says what the node's files have been swept and purged of, so it reads the disk. */
+  private StartRequest startRequest() throws IOException {
+    return StartRequest.newBuilder()
+        .setClusterId(identity.clusterId())
+        .setNode(identity.node())
+        .setBootId(parts.bootId)
+        .setLeaseMs(parts.lease.lengthMs())
+        .setProgress(parts.tools.engine().progress().toMessage())
+        .setPurged((custody == null ? Positions.NONE : custody.purger().purged()).toMessage())
+        .build();
+  }
+
+  private void incarnate(StartRequest request) {
+    parts.calls.call(
+        member -> env.link().start(member, request),
+        reply -> {
+          switch (reply.getStanding()) {
+            case CURRENT -> resume(Positions.from(request.getProgress()), reply);
+            case SUPERSEDED ->
+                incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build());
+            default -> {
+              standing = Standing.UNREGISTERED;
+              parts.loop.schedule(WHILE_UNREGISTERED, () -> incarnate(request));
+            }
+          }
+        });
+  }
+
+  private void resume(Positions own, StartReply record) {
+    standing = Standing.CURRENT;
+    incarnation = record.getIncarnation();
+    Incarnation self = self(record);
+    Receipts receipts =
+        new Receipts(
+            parts.loop,
+            env.link(),
+            parts.calls,
+            self,
+            Positions.from(record.getConfirmed()),
+            this::stand);
+    saga = new Saga(identity, parts.fences, parts.tools, receipts, env.loops(), this::advance);
+    saga.resume(own, record);
+    Lapses lapses = new Lapses(receipts, saga, env.metrics());
+    Post post =
+        new Post(
+            identity,
+            parts.fences,
+            parts.barrier,
+            parts.tools,
+            receipts,
+            lapses,
+            env.loops(),
+            env.metrics());
+    watch = new Watch(post, custody, record.getCustody());
+    parts.divergence.judge(parts.fences.position(), record.getHead());
+    parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
+    parts.barrier.begin(self);
+    advance();
+  }
+
+  /** Serves nothing until the saga has compared its progress with the recovered authority's. */
+  private void rejoin() {
+    stand(Standing.RECOVERED);
+    StartRequest request =
+        StartRequest.newBuilder()
+            .setClusterId(identity.clusterId())
+            .setNode(identity.node())
+            .setBootId(parts.bootId)
+            .setReplaces(NO_INCARNATION)
+            .build();
+    parts.calls.call(
+        member -> env.link().start(member, request),
+        record -> {
+          standing = record.getStanding();
+          if (standing == Standing.CURRENT) {
+            incarnation = record.getIncarnation();
+            Positions withdrawn = requireNonNull(watch).withdrawn();
+            requireNonNull(saga).rejoin(record, self(record));
+            requireNonNull(watch).rejoin(record.getCustody(), withdrawn);
+            parts.divergence.judge(parts.fences.position(), record.getHead());
+            parts.barrier.rejoin(self(record));
+          }
+          advance();
+        });
+  }
+
+  private Incarnation self(StartReply record) {
+    return Incarnation.newBuilder()
+        .setNode(identity.node())
+        .setNumber(record.getIncarnation())
+        .setEra(record.getEra())
+        .build();
+  }
+
+  private void stand(Standing now) {
+    if (now != Standing.CURRENT) {
+      standing = now;
+      parts.barrier.end();
+    }
+    advance();
+  }
+
+  private void tick() {
+    parts.loop.schedule(TICK, this::tick);
+    parts.barrier.tick();
+    parts.divergence.tick();
+    advance();
+    parts.gate.expireOverdue();
+    if (condition == Condition.SERVING) {
+      requireNonNull(watch).tick(parts.barrier.directives());
+    }
+    publish();
+  }
+
+  private void advance() {
+    parts.contact.update(parts.barrier.passed());
+    Condition now = assess();
+    if (now != condition) {
+      condition = now;
+      publish();
+      if (now == Condition.SERVING || now == Condition.STARTING || now == Condition.QUARANTINED) {
+        LOG.info("{} is {}", identity.node(), now);
+      } else {
+        LOG.error("{} is {}, and refuses every request", identity.node(), now);
+      }
+    }
+    if (standing == Standing.CURRENT && !parts.divergence.diverged()) {
+      parts.relay.release();
+    }
+    parts.gate.release();
+    if (parts.mirror != null) {
+      parts.mirror.advance(condition);
+    }
+    if (saga != null
+        && parts.barrier.passed() > 0
+        && standing == Standing.CURRENT
+        && !parts.divergence.diverged()) {
+      saga.advance(parts.barrier.directives());
+    }
+  }
+
+  private Condition assess() {
+    if (standing != Standing.CURRENT) {
+      return switch (standing) {
+        case SUPERSEDED -> Condition.SUPERSEDED;
+        case RECOVERED -> Condition.STARTING;
+        default -> Condition.UNREGISTERED;
+      };
+    }
+    if (parts.divergence.diverged()) {
+      return Condition.DIVERGED;
+    }
+    if (saga != null && saga.quarantined()) {
+      return Condition.QUARANTINED;
+    }
+    return opened && parts.barrier.passed() > 0 ? Condition.SERVING : Condition.STARTING;
+  }
+
+  private void publish() {
+    long backlog = saga == null ? 0 : saga.backlog();
+    int exceptions = saga == null ? 0 : saga.exceptions();
+    status = new Status(condition, incarnation, parts.fences.position(), backlog, exceptions);
+  }
+
+  @Override
+  public int sending() {
+    return parts.gate.roundStarting() + parts.relay.roundStarting();
+  }
+
+  @Override
+  public void fetched(List<Fence> fresh) {
+    requireNonNull(saga).fetched(fresh);
+  }
+
+  @Override
+  public void advanced() {
+    advance();
+  }
+
+  @Override
+  public void recovered() {
+    rejoin();
+  }
+
+  @Override
+  public void superseded() {
+    stand(Standing.SUPERSEDED);
+  }
+
+  @Override
+  public Condition condition() {
+    return condition;
+  }
+
+  @Override
+  public boolean spoolFull() {
+    return parts.spool.bytes() >= settings.spoolBytes();
+  }
+
+  @Override
+  public Barrier barrier() {
+    return parts.barrier;
+  }
+
+  @Override
+  public HeldLease lease() {
+    return parts.lease;
+  }
+}

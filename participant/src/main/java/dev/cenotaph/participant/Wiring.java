@@ -1,0 +1,76 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and joins the parts of a node that exist before it has an incarnation. */
+final class Wiring {
+  final Loop loop;
+  final long bootId;
+  final FenceLog fences;
+  final Spool spool;
+  final AuthorityCalls calls;
+  final AuditShipper audit;
+  final HeldLease lease;
+  final Contact contact;
+  final Barrier barrier;
+  final Relay relay;
+  final DivergenceWatch divergence;
+  final FencedGate gate;
+  final SweepPass.Tools tools;
+  final @Nullable Mirror mirror;
+
+  Wiring(
+      Identity identity,
+      Settings settings,
+      Environment env,
+      Participant.Storage storage,
+      LifeCycle node) {
+    loop = env.loops().apply(Participant.GATE_LOOP);
+    bootId = env.random().nextLong();
+    fences = new FenceLog(env.fenceDisk(), identity.clusterId());
+    spool = new Spool(env.spoolDisk());
+    AuthorityLink link = env.link();
+    calls = new AuthorityCalls(loop, link.members(), env.random().nextInt(link.members()));
+    RefusalBatch source =
+        RefusalBatch.newBuilder()
+            .setNode(identity.node())
+            .setStore(identity.store().name())
+            .setBootId(bootId)
+            .build();
+    Worker spooler = new Worker(env.loops().apply("audit-spool"), loop);
+    audit = new AuditShipper(link, calls, spool, spooler, source);
+    Judge judge = new Judge(fences);
+    Drain drain = new Drain(loop);
+    Pace pace = new Pace(loop);
+    lease = new HeldLease(loop, identity.store().lease());
+    contact = new Contact(loop, lease, settings.deadline());
+    barrier = new Barrier(loop, link, fences, settings.barrierInterval(), lease, node);
+    relay = new Relay(barrier, fences, env.metrics());
+    if (storage.engine() instanceof MirroredEngine mirrored) {
+      Worker installer = new Worker(env.loops().apply("mirror"), loop);
+      mirror = new Mirror(mirrored, installer, fences, lease, barrier::request);
+      drain.include(mirror);
+    } else {
+      mirror = null;
+    }
+    divergence = new DivergenceWatch(loop, link, calls, fences, barrier);
+    Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
+    gate = new FencedGate(loop, settings, admission, node);
+    Worker engineWorker = new Worker(env.engineLoop(), loop);
+    tools =
+        new SweepPass.Tools(
+            storage.engine(),
+            engineWorker,
+            storage.engine().commitsAside()
+                ? new Worker(env.loops().apply("commit"), loop)
+                : engineWorker,
+            storage.verifier(),
+            judge,
+            drain,
+            pace,
+            new Brakes(loop, identity.store().shards()));
+  }
+}
