@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.StoreKind;

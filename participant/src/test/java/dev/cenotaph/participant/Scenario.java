@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;

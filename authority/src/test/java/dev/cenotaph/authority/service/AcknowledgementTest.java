@@ -35,14 +35,14 @@ class AcknowledgementTest extends AuthorityFixture {
     assertThat(calls).noneMatch(CompletableFuture::isDone);
 
     cluster.members.get(2).release();
-    loop.advance(Duration.ZERO);
+    loop.pass(Duration.ZERO);
     assertThat(calls).allMatch(CompletableFuture::isDone);
   }
 
   @Test
   void fiveNodesNeedThree(@TempDir Path folder) {
     try (MemoryCluster five = new MemoryCluster(MAP, 5, loop, folder)) {
-      loop.advance(Duration.ofSeconds(1));
+      loop.pass(Duration.ofSeconds(1));
       five.members.subList(2, 5).forEach(MemoryCluster.Member::holdBack);
       CompletableFuture<?> call =
           five.members.get(0).node.operations().erase(List.of(change("a", 0)), "ann");
@@ -58,7 +58,7 @@ class AcknowledgementTest extends AuthorityFixture {
     cluster.members.get(1).holdBack();
     cluster.members.get(2).caughtUp = false;
     CompletableFuture<?> call = authority.erase(List.of(change("a", 0)), "ann");
-    loop.advance(Duration.ofSeconds(6));
+    loop.pass(Duration.ofSeconds(6));
 
     assertThat(call).isDone();
     assertThatThrownBy(call::join).hasCauseInstanceOf(UnavailableException.class);
@@ -126,7 +126,7 @@ class AcknowledgementTest extends AuthorityFixture {
     authority = node(0).operations();
     assertThat(authority.erase(List.of(change("a", 0)), "ann")).isCompletedExceptionally();
 
-    loop.advance(Duration.ofSeconds(1));
+    loop.pass(Duration.ofSeconds(1));
     assertThat(erasure(erase("a")).getPendingStoresList())
         .containsExactly("ledger", "search", "crm");
   }
@@ -134,7 +134,7 @@ class AcknowledgementTest extends AuthorityFixture {
   @Test
   void refusesAChangedShardMapAndAnotherClustersNode() {
     cluster.members.get(1).start(map(store("ledger", 3)));
-    loop.advance(Duration.ofSeconds(1));
+    loop.pass(Duration.ofSeconds(1));
 
     assertThatThrownBy(() -> answer(node(1).participants().start(startRequest("ledger-0", 2, 1))))
         .hasMessageContaining("configured with 3 shards but registered with 2");

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class AuthorityFixture {
   static final ClusterMap MAP = map(store("ledger", 2), store("search", 1));
 
-  final SteppedLoop loop = new SteppedLoop();
+  final ManualLoop loop = new ManualLoop();
   MemoryCluster cluster;
   Authority authority;
   Participants participants;
@@ -37,7 +38,7 @@ abstract class AuthorityFixture {
     cluster = new MemoryCluster(MAP, 3, loop, folder);
     authority = node(0).operations();
     participants = node(0).participants();
-    loop.advance(Duration.ofSeconds(1));
+    loop.pass(Duration.ofSeconds(1));
     List.of("ledger-0", "ledger-1", "search-0").forEach(node -> start(node, 1, 0));
   }
 
@@ -52,7 +53,7 @@ abstract class AuthorityFixture {
 
   /** Runs all that is due, without letting time pass. */
   <T> CompletableFuture<T> settled(CompletableFuture<T> future) {
-    loop.advance(Duration.ZERO);
+    loop.pass(Duration.ZERO);
     return future;
   }
 

@@ -149,7 +149,7 @@ class CompletionTest extends AuthorityFixture {
     confirm(receipt(owner("b"), 2));
     assertThat(either).isCompletedWithValue(List.of(2L));
     assertThat(never).isNotDone();
-    loop.advance(wait);
+    loop.pass(wait);
     assertThat(never).isCompletedWithValue(List.of());
   }
 

@@ -61,7 +61,7 @@ class GenerationsTest extends AuthorityFixture {
   void keepsWhoAndWhenThroughErasingAndReopeningTwice() {
     for (int round = 0; round < 2; round++) {
       complete(erase("a"), "a");
-      loop.advance(Duration.ofSeconds(1));
+      loop.pass(Duration.ofSeconds(1));
       answer(authority.reopen(change("a", 0), "bob"));
     }
 

@@ -18,7 +18,7 @@ class LeasesTest extends AuthorityFixture {
     answer(
         participants.start(
             startRequest("search-0", 2, 1).toBuilder().setLeaseMs(LEASE_MS).build()));
-    loop.advance(Duration.ofSeconds(10));
+    loop.pass(Duration.ofSeconds(10));
     barrier(2, 0);
   }
 
@@ -36,18 +36,18 @@ class LeasesTest extends AuthorityFixture {
   void aHolderThatAsksButNeverHearsDelaysItByOneLeaseOnly() {
     CompletableFuture<?> call = request("a");
     for (int ms = 0; ms < LEASE_MS; ms += 100) {
-      loop.advance(Duration.ofMillis(100));
+      loop.pass(Duration.ofMillis(100));
       barrier(2, 0);
     }
     assertThat(call).isNotDone();
 
-    loop.advance(Duration.ofMillis(400));
+    loop.pass(Duration.ofMillis(400));
     assertThat(call).isCompleted();
   }
 
   @Test
   void aHolderThatIsLongDeadDelaysNothing() {
-    loop.advance(Duration.ofSeconds(3));
+    loop.pass(Duration.ofSeconds(3));
 
     assertThat(request("a")).isCompleted();
   }
@@ -65,12 +65,12 @@ class LeasesTest extends AuthorityFixture {
   void restartedMembersAssumeThatTheyGaveAFullLease() {
     cluster.members.forEach(member -> member.start(MAP));
     authority = node(0).operations();
-    loop.advance(Duration.ofMillis(100));
+    loop.pass(Duration.ofMillis(100));
     CompletableFuture<?> call = request("a");
-    loop.advance(Duration.ofMillis(LEASE_MS));
+    loop.pass(Duration.ofMillis(LEASE_MS));
     assertThat(call).isNotDone();
 
-    loop.advance(Duration.ofMillis(400));
+    loop.pass(Duration.ofMillis(400));
     assertThat(call).isCompleted();
   }
 

@@ -1,12 +1,11 @@
-package dev.cenotaph.participant;
+package dev.cenotaph.core;
 
-import dev.cenotaph.core.Loop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Stands in for all of a node's loops, and runs only when a test lets time pass. */
-final class ManualLoop implements Loop {
+public final class ManualLoop implements Loop {
   private record Task(long at, long order, Runnable run) {}
 
   private final PriorityQueue<Task> tasks =
@@ -14,7 +13,7 @@ final class ManualLoop implements Loop {
   private long now;
   private long scheduled;
 
-  void pass(Duration time) {
+  public void pass(Duration time) {
     long until = now + time.toNanos();
     while (!tasks.isEmpty() && tasks.peek().at <= until) {
       now = tasks.peek().at;
