@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.type.LogicalType;
@@ -28,6 +29,7 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          // An id sent as a number may have lost digits or zeros, and be someone else's now.
           .withCoercionConfig(
               LogicalType.Textual,
               text ->
@@ -78,6 +80,9 @@ public final class Json {
     if (e instanceof UnrecognizedPropertyException unknown) {
       return "unknown field \"%s\"; the fields there are %s"
           .formatted(field, unknown.getKnownPropertyIds());
+    }
+    if (e instanceof MismatchedInputException wrong && wrong.getTargetType() == String.class) {
+      return "field \"" + field + "\" must be a JSON string";
     }
     String cause =
         e.getCause() instanceof IllegalArgumentException invalid

@@ -25,6 +25,7 @@ class JsonTest {
           {"name": "a", "kind": "blob", "shards": 1, "shard": 2} | unknown field "shard"
           {"name": "a", "kind": "blob", "shards": 1.5}           | field "shards"
           {"name": "a", "kind": "blob", "shards": 0}             | needs at least one shard
+          {"name": 7, "kind": "blob", "shards": 1}               | "name" must be a JSON string
           {"name": "a", "name": "b"}                             | Duplicate field
           {"name":                                               | malformed JSON at line 1
           null                                                   | expected a JSON object

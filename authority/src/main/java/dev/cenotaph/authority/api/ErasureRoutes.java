@@ -38,13 +38,13 @@ final class ErasureRoutes {
   private final Controls controls;
 
   record Request(
-      @Nullable Object subject,
+      @Nullable String subject,
       @Nullable Long expectedGeneration,
       @Nullable String ticket,
       @Nullable String dueAt) {}
 
   record BatchRequest(
-      @Nullable List<Object> subjects, @Nullable String ticket, @Nullable String dueAt) {}
+      @Nullable List<String> subjects, @Nullable String ticket, @Nullable String dueAt) {}
 
   record Result(String id, String subject, @Nullable Long generation, String result) {
     static Result of(String subject, EraseResult result) {

@@ -17,17 +17,14 @@ final class Fields {
 
   private Fields() {}
 
-  /** An id sent as a number may have lost digits or leading zeros, and be someone else's now. */
-  static String subject(String what, @Nullable Object given) {
-    if (!(given instanceof String id)) {
-      throw new IllegalArgumentException(what + " is required, as a JSON string");
-    }
+  static String subject(String what, @Nullable String id) {
+    checkArgument(id != null, "%s is required, as a JSON string", what);
     String flaw = Ids.flaw(id);
     checkArgument(flaw == null, "%s %s", what, flaw);
     return id;
   }
 
-  static List<String> subjects(@Nullable List<Object> given, int most) {
+  static List<String> subjects(@Nullable List<String> given, int most) {
     checkArgument(given != null && !given.isEmpty(), "\"subjects\" must list at least one id");
     checkArgument(
         given.size() <= most, "A call takes at most %s subjects, not %s", most, given.size());

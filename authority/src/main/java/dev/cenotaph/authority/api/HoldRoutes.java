@@ -27,7 +27,7 @@ final class HoldRoutes {
   private final Authority authority;
   private final Controls controls;
 
-  record Request(@Nullable Object subject, @Nullable String reason, @Nullable String expiresAt) {}
+  record Request(@Nullable String subject, @Nullable String reason, @Nullable String expiresAt) {}
 
   record Confirmed(long holds, long heldRequests) {}
 

@@ -32,7 +32,7 @@ final class Previews {
   private final Controls controls;
   private final RegisteredStores stores;
 
-  record Request(@Nullable List<Object> subjects) {}
+  record Request(@Nullable List<String> subjects) {}
 
   record Preview(
       String subject,
