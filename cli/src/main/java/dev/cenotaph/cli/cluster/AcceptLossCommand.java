@@ -1,10 +1,11 @@
 package dev.cenotaph.cli.cluster;
 
+import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "accept-loss",
@@ -14,15 +15,12 @@ import picocli.CommandLine.Option;
     },
     footer = "  cenotaph accept-loss ledger-0 --dir run")
 public final class AcceptLossCommand extends NodeCommand {
-  @Option(
-      names = {"-y", "--yes"},
-      description = "Do not ask.")
-  boolean yes;
+  @Mixin Consent consent = new Consent();
 
   @Override
   protected void run() throws IOException {
     HttpApi api = httpApi();
-    if (!yes) {
+    if (!consent.given()) {
       remarks().println(node + ": " + api.storeStatus(node).path("not_serving").asText("serving"));
       confirm("Give up the writes that its log held? This cannot be undone.");
     }

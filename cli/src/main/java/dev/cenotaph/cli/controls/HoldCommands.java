@@ -2,11 +2,13 @@ package dev.cenotaph.cli.controls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -90,14 +92,11 @@ public final class HoldCommands {
       },
       footer = "  cenotaph hold confirm --dir run")
   static final class Confirm extends ClusterCommand {
-    @Option(
-        names = {"-y", "--yes"},
-        description = "Do not ask.")
-    boolean yes;
+    @Mixin Consent consent = new Consent();
 
     @Override
     protected void run() throws IOException {
-      if (!yes) {
+      if (!consent.given()) {
         confirm("Does \"cenotaph hold list\" show every hold that should be in force?");
       }
       JsonNode confirmed = httpApi().post("/v1/holds/confirm", Map.of());
@@ -116,17 +115,14 @@ public final class HoldCommands {
     @Parameters(paramLabel = "ID", description = "The hold's id.")
     long id;
 
-    @Option(
-        names = {"-y", "--yes"},
-        description = "Do not ask.")
-    boolean yes;
+    @Mixin Consent consent = new Consent();
 
     @Override
     protected void run() throws IOException {
       HttpApi api = httpApi();
       JsonNode hold = api.get("/v1/holds/" + id);
       String subject = hold.path("subject").asText();
-      if (!yes) {
+      if (!consent.given()) {
         boolean waits =
             !api.get("/v1/erasures" + ListCommand.query("state", "held", "subject", subject))
                 .path("items")

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.Amendments;
 import dev.cenotaph.launcher.Layout;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -132,14 +134,11 @@ public final class StoreCommands {
         description = "Why, for the audit log.")
     String reason;
 
-    @Option(
-        names = {"-y", "--yes"},
-        description = "Do not ask.")
-    boolean yes;
+    @Mixin Consent consent = new Consent();
 
     @Override
     protected void run() throws IOException {
-      if (!yes) {
+      if (!consent.given()) {
         confirm(
             "Retire " + store + "? Erasures will complete without it, and this cannot be undone.");
       }
