@@ -1,8 +1,5 @@
 package dev.cenotaph.core;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import dev.cenotaph.protocol.v1.Fence;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -30,14 +27,6 @@ final class FenceChain {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  static byte[] after(byte[] start, Iterable<Fence> fences) {
-    FenceChain chain = new FenceChain(start);
-    for (Fence fence : fences) {
-      chain.add(fence.getSubject().getBytes(ISO_8859_1), fence.getGeneration());
-    }
-    return chain.hash();
   }
 
   /** Returns the first four bytes of the new link. */

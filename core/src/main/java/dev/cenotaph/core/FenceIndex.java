@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  */
 final class FenceIndex {
   static final long MAX_POSITION = 0xffff_ffffL;
+  static final int PREFETCH = 32;
 
   private static final int TABLES = 256;
   private static final long[] NO_POSITIONS = {};
@@ -74,6 +75,14 @@ final class FenceIndex {
       tables.set(which, larger);
     }
     insert(table, entry(hash, position));
+  }
+
+  /** Reads where the next few ids belong, so that their cache misses overlap. */
+  void prefetch(long[] hashes, int from) {
+    for (int i = from; i < Math.min(hashes.length, from + PREFETCH); i++) {
+      AtomicLongArray table = tables.get(tableOf(hashes[i]));
+      long unused = table.getOpaque(home(table, hashes[i]));
+    }
   }
 
   /** The candidate positions, ascending. */

@@ -72,11 +72,6 @@ public final class FenceLog implements AutoCloseable {
     return head(position, position == 0 ? origin : segment(position).hashThrough(slot(position)));
   }
 
-  /** The head that appending these fences would give. Only for the appending thread. */
-  public LogHead headAfter(List<Fence> fences) {
-    return head(position() + fences.size(), FenceChain.after(last().hash(), fences));
-  }
-
   /** The subject's current generation. */
   public long generation(String subject) {
     return generation(subject, FenceIndex.hash(subject));
@@ -128,21 +123,30 @@ public final class FenceLog implements AutoCloseable {
 
   /** Appends without syncing. Each fence must raise its subject's generation by one. */
   public void append(List<Fence> fences) {
+    append(new FenceBatch(last().hash(), fences));
+  }
+
+  /** Appends the fences only if that gives this head, and says whether it did. */
+  public boolean appendIfItGives(List<Fence> fences, LogHead wanted) {
+    FenceBatch batch = new FenceBatch(last().hash(), fences);
+    boolean gives = head(position() + fences.size(), batch.end()).equals(wanted);
+    if (gives) {
+      append(batch);
+    }
+    return gives;
+  }
+
+  private void append(FenceBatch batch) {
+    List<Fence> fences = batch.fences;
     checkState(indexed + fences.size() <= FenceIndex.MAX_POSITION, "The fence log is full");
     for (int done = 0; done < fences.size(); ) {
       int count = Math.min(fences.size() - done, FenceSegment.CAPACITY - last().count());
-      List<Fence> part = fences.subList(done, done + count);
-      last().append(part);
-      for (Fence fence : part) {
-        long hash = FenceIndex.hash(fence.getSubject());
-        checkState(
-            fence.getGeneration() == generation(fence.getSubject(), hash) + 1,
-            "The fence at %s does not follow its subject's last",
-            indexed + 1);
-        if (!Generations.isTombstone(fence.getGeneration())) {
-          noReopeningAfter = indexed + 1;
+      last().append(batch, done, done + count);
+      for (int i = done; i < done + count; i++) {
+        if (i % FenceIndex.PREFETCH == 0) {
+          index.prefetch(batch.idHashes, i);
         }
-        index.add(hash, ++indexed);
+        addToIndex(fences.get(i), batch.idHashes[i]);
       }
       if (last().count() == FenceSegment.CAPACITY) {
         segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
@@ -150,6 +154,17 @@ public final class FenceLog implements AutoCloseable {
       done += count;
     }
     head = head(indexed, last().hash());
+  }
+
+  private void addToIndex(Fence fence, long hash) {
+    checkState(
+        fence.getGeneration() == generation(fence.getSubject(), hash) + 1,
+        "The fence at %s does not follow its subject's last",
+        indexed + 1);
+    if (!Generations.isTombstone(fence.getGeneration())) {
+      noReopeningAfter = indexed + 1;
+    }
+    index.add(hash, ++indexed);
   }
 
   /** Makes every entry appended so far durable. Any thread may call it. */

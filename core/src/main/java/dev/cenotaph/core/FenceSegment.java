@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -96,20 +97,25 @@ final class FenceSegment {
     return file;
   }
 
-  void append(List<Fence> fences) {
-    byte[] buffer = new byte[fences.size() * FenceCodec.MAX_RECORD_BYTES];
+  /** Appends the batch's fences from one index up to, not including, another. */
+  void append(FenceBatch batch, int from, int to) {
+    byte[] buffer = new byte[(to - from) * FenceCodec.MAX_RECORD_BYTES];
     CodedOutputStream out = CodedOutputStream.newInstance(buffer);
     Tail start = tail;
-    FenceChain chain = new FenceChain(start.hash);
     int count = start.count;
-    for (Fence fence : fences) {
-      beginRecord(count++, start.bytes + out.getTotalBytesWritten(), chain);
-      byte[] id = fence.getSubject().getBytes(ISO_8859_1);
-      int check = chain.add(id, fence.getGeneration());
-      Io.run(() -> FenceCodec.write(id, fence.getGeneration(), check, out));
-    }
+    Io.run(
+        () -> {
+          for (int i = from; i < to; i++) {
+            if ((count + i - from) % BLOCK == 0) {
+              beginBlock(
+                  count + i - from, start.bytes + out.getTotalBytesWritten(), batch.links[i]);
+            }
+            int check = Ints.fromByteArray(batch.links[i + 1]);
+            FenceCodec.write(batch.ids[i], batch.fences.get(i).getGeneration(), check, out);
+          }
+        });
     file.append(Arrays.copyOf(buffer, out.getTotalBytesWritten()));
-    tail = new Tail(count, start.bytes + out.getTotalBytesWritten(), chain.hash());
+    tail = new Tail(count + to - from, start.bytes + out.getTotalBytesWritten(), batch.links[to]);
   }
 
   /** Reads {@code count} entries, at least one, from the index {@code first}, counted from 0. */
@@ -134,8 +140,9 @@ final class FenceSegment {
 
   /** The chain's hash through the entry at {@code index}. */
   byte[] hashThrough(int index) {
-    return FenceChain.after(
-        blocks[index / BLOCK].hashBefore, read(index - index % BLOCK, index % BLOCK + 1));
+    return new FenceBatch(
+            blocks[index / BLOCK].hashBefore, read(index - index % BLOCK, index % BLOCK + 1))
+        .end();
   }
 
   private void load(byte[] bytes, long limit, Consumer<byte[]> loadedIds) throws IOException {
@@ -146,7 +153,9 @@ final class FenceSegment {
     int end = HEADER_BYTES;
     try {
       while (count < limit && !in.isAtEnd()) {
-        beginRecord(count, end, chain);
+        if (count % BLOCK == 0) {
+          beginBlock(count, end, chain.hash());
+        }
         byte[] id = FenceCodec.readId(in).getBytes(ISO_8859_1);
         if (chain.add(id, in.readUInt64()) != in.readFixed32()) {
           break;
@@ -163,13 +172,11 @@ final class FenceSegment {
     tail = count == 0 ? tail : new Tail(count, end, hashThrough(count - 1));
   }
 
-  private void beginRecord(int index, int offset, FenceChain chain) {
-    if (index % BLOCK == 0) {
-      int block = index / BLOCK;
-      Block[] grown = block < blocks.length ? blocks : Arrays.copyOf(blocks, 2 * block);
-      grown[block] = new Block(offset, chain.hash());
-      blocks = grown;
-    }
+  private void beginBlock(int index, int offset, byte[] hashBefore) {
+    int block = index / BLOCK;
+    Block[] grown = block < blocks.length ? blocks : Arrays.copyOf(blocks, 2 * block);
+    grown[block] = new Block(offset, hashBefore);
+    blocks = grown;
   }
 
   private static boolean startsWith(byte[] bytes, byte[] prefix) {

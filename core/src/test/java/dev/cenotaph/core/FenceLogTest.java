@@ -61,9 +61,13 @@ class FenceLogTest {
     try (FenceLog log = open()) {
       log.append(fences.subList(0, 100));
       early = log.head();
-      LogHead predicted = log.headAfter(fences.subList(100, count));
-      log.append(fences.subList(100, count));
-      assertThat(log.head()).isEqualTo(predicted);
+      try (FenceLog other = new FenceLog(new FolderDisk(folder.resolve("other")), "cluster")) {
+        other.append(fences);
+        assertThat(log.appendIfItGives(fences.subList(101, count), other.head())).isFalse();
+        assertThat(log.head()).isEqualTo(early);
+        assertThat(log.appendIfItGives(fences.subList(100, count), other.head())).isTrue();
+        assertThat(log.head()).isEqualTo(other.head());
+      }
     }
     try (FenceLog log = open()) {
       assertThat(log.headAt(100)).isEqualTo(early);

@@ -392,10 +392,9 @@ final class Barrier {
     }
     int count = reply.getFencesCount();
     List<Fence> fresh = reply.getFencesList().subList((int) Math.max(0, count - lacking), count);
-    if (!fences.headAfter(fresh).equals(through)) {
+    if (!fences.appendIfItGives(fresh, through)) {
       return false;
     }
-    fences.append(fresh);
     listener.fetched(fresh);
     return true;
   }
