@@ -52,3 +52,11 @@ indexes of old segments merged.
 - A snapshot first linked the sealed segments without flushing. After a crash the live manifest still called one of them
   the last segment, and cutting it back also cut the backup's link. The model test found it on its first seed. A snapshot
   now saves the live manifest first.
+
+## Less work for each append
+
+- The memory index takes 64 records at a time, and first loads their slots, runs and names, so that the cache misses overlap.
+  Side by side on a shared machine, `apply` fell from 1.02 to 0.90 µs a row. More was expected: the loads still cost as much
+  as the inserts.
+- A primary backs itself up after every 256 MiB of log or more, and each backup copied the last segment, half that on average.
+  It now seals and links any last segment of 16 MiB or more.

@@ -102,6 +102,29 @@ Ten minutes at 100,000/s (60M rows, 8.2 GB), at load averages that reached 61: i
 **Missed:** 2 µs a put, and several hundred thousand absent subjects a second in a large store. One costs about 2 µs to sweep
 at 6M rows, 10 at 24M and 17 at 60M, and as much again to verify, because RocksDB probes each sorted run's filter in turn.
 
+## Fewer calls and fewer compactions
+
+At 500,000 client writes/s the key-value engines take about 620,000 puts. `bench/engine`, 13M rows of `main.json`, in µs of CPU a
+put. The machine was **shared**; the rows of each group ran side by side.
+
+| Group | Option | `apply` | Flush | Compaction | GB written | First page, µs |
+|---|---|---|---|---|---|---|
+| 1 | Before | 1.72 | 0.81 | 1.67 | 5.2 | 212 |
+| 1 | A bin as one serialized batch; insert hints; no memtable filter | 1.37 | 0.79 | 1.60 | 5.0 | 247 |
+| 1 | And 24 runs before compacting, size ratio 1% | 1.26 | 0.81 | 1.05 | 3.8 | 278 |
+| 1 | And instead 16 runs, and faster LZ4 | 1.27 | 0.79 | 0.79 | 3.8 | 227 |
+| 2 | The same | 1.17 | 0.81 | 0.88 | 3.8 | 223 |
+| 2 | **12 runs, 128 MiB memtables** | 1.23 | 0.84 | 0.84 | 3.7 | 195 |
+| 2 | And blocks of 8 KiB | 1.25 | 0.82 | 0.88 | 3.7 | 192 |
+| 2 | And instead an unpartitioned index | 1.24 | 0.75 | 0.84 | 3.6 | 187 |
+
+What shipped is a little less bold than the chosen row: LZ4's acceleration is 8 and not 16, and a full compaction comes at
+400% of space and not 800%. The last two rows gained too little for their memory.
+
+**Bypassing the memtable was priced and not built.** Sorted rows cost 0.43 to 0.49 µs through `SstFileWriter` and ingestion,
+against 0.85 to 1.13 through the memtable and a flush. But the Java binding's writer drops its file from the page cache, and reading
+it back cost 0.43 to 0.47. That left nothing to pay for making the sweeper and the verifier read through a second layer.
+
 ## The queue
 
 Records are keyed by job id, so that taking jobs is one sequential read, and a second table indexes them by subject.

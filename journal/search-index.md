@@ -113,3 +113,38 @@ p99 and 625 ms at worst (a tenth are drawn by traffic, so some are huge); 12 GB 
 It draws evenly from 65,536 words and cuts the last one short, so it is **harder than real text**, in which common words
 stay in the cache. It was left so. Text made by the same recipe compressed 1.63:1 with zlib and 2.31:1 with xz; with a Zipf
 exponent of 1 it compressed 2.30:1 and 2.96:1, past the 2:1 that a workload allows.
+
+## The third design: buffers that queries can reach
+
+At 350,000 writes/s in the cluster the indexer fell behind. `bench/engine` showed that a quarter of a document's cost was the
+first merge, which every document went through within 25 s. Larger segments put that off, but a query had to wait for the
+buffer to become a segment, and four times the buffer meant four times the wait.
+
+- **A query inverts only its own words**, in one pass over the buffer's word numbers, and Lucene searches the result beside
+  the index as one more segment. Phrases, prefixes and BM25 are Lucene's own. A seeded test compares the answers with
+  those of an index that has no buffered document.
+- **Buffers hold 262,144 documents, and 40 segments make a tier.** The first merge comes after about 10M documents.
+- **Adding a document compares no id.** Subjects and ids go on hash chains, and overwrites are resolved when the buffer is sorted.
+
+CPU in µs a document, 3M documents of `main.json`, the compiler left out. The first and last rows ran side by side, on a
+**shared** machine at a load average near 90; the middle one ran a few minutes earlier, with 4M.
+
+| Version | Engine loop | Indexer | Merges | In all, with RocksDB and the collector |
+|---|---|---|---|---|
+| Second design | 6.8 | 8.9 | 5.6 | 23.8 |
+| Large buffers, read in sorted order where they lie | 5.2 | 9.1 | none yet | 17.2 |
+| **Copied once into sorted order; terms sorted as longs** | 5.0 | 5.1 | none yet | 12.8 |
+
+The merge is put off and not saved: a store that outgrows 10M documents pays it, once a document until about 400M. In the
+cluster at 45,000 documents/s the indexer took 0.24 of a core, against 0.43 at 39,000/s before.
+
+The wrong guess was that a larger buffer is cheaper by itself. It had left the processor's cache, so each of Lucene's passes
+over the sorted documents missed once a document, and Lucene's radix sort once a byte.
+
+### The collector
+
+The larger buffers then caused the worst write p99 in the cluster: 155 ms in the search store, against 29 to 38 in the others.
+Each segment left about 300 MB of arrays in the old generation, so the heap grew and mixed collections followed. The two buffers,
+the sort's arrays and the blocks in which a segment is built are now reused. In `bench/engine`, side by side, the heap after
+a collection had swung between 360 and 860 MB, with mixed pauses, and now stayed between 430 and 460 with none. The collector's CPU
+fell from 0.54 to 0.19 µs a document.

@@ -44,3 +44,7 @@ Each has a test in `JournaledEngineTest`.
 ## Cost
 
 A start redoes the whole journal at the engine's sweep rate, so the store takes a checkpoint early when it grows.
+
+An erasure commits twice, and both syncs first ran on the engine loop, where reads and applies waited for them. They now have a
+loop of their own (`Engine.commitsAside`). That is safe because a commit is asked for only after the sweeps that it covers have
+returned, and it writes every finished sweep ahead of its progress. The gain was not measured apart.

@@ -25,4 +25,20 @@ and Lucene's merges now do the same, mostly through `TrickleFile`; those were no
   p99 meanwhile was 28 ms, the same as outside it. A put costs the engine loop 310 to 390 µs.
 - **A queue** costs 7.7 µs of CPU to put, take and acknowledge a job, five to a take.
 - **The append log** costs 1.1 µs a row flat out, and 52 to 78 µs for a first page. A delete still reads its subject's rows.
-- The sweep journal syncs on the engine loop at each commit, so reads and takes wait for that one small sync.
+
+## Freeing files
+
+The disk was mounted with `discard`. In a cluster at 350,000 writes/s, a probe that overwrote and synced 4 KiB had a median of 0.8 ms
+and a p99 of 7.3. Of the first 40 syncs that took over 8 ms, 15 overlapped a discard, nearly all of 28 MB or more. A compaction or a
+pruned backup frees more than a gigabyte at once.
+
+`Freeing` now cuts 4 MiB off a file every 40 ms, and RocksDB's `SstFileManager` is set to the same pace. Cutting a file short,
+unlike unlinking it, reaches whoever else has it:
+
+- A file with another name is only unlinked, since backups share files with the live data.
+- A blob store's backups are unlinked whole, with a rest after each file, because a download may outlive every name of its file.
+- The thread that builds a search segment's filter held only that segment, which does not keep Lucene from deleting its
+  files. It now holds the whole reader.
+- A purge waits for the renamed files too. It lists the folder twice, since a rename can hide a file from one listing.
+
+Pruning a backup takes turns of a second, because checkpoints run on the same thread.

@@ -58,6 +58,11 @@ public final class EngineBenchmark implements Callable<Integer> {
   @Option(names = "--erase", split = ",", description = "The rows of the subjects to erase")
   private List<Integer> sizes = List.of(10, 1000);
 
+  @Option(
+      names = "--cold",
+      description = "Drop the engine's files from the page cache before each erasure")
+  private boolean cold;
+
   private final Stopwatch applies = new Stopwatch();
   private final Stopwatch reads = new Stopwatch();
   private final Stopwatch checkpoints = new Stopwatch();
@@ -76,17 +81,32 @@ public final class EngineBenchmark implements Callable<Integer> {
       long startNanos = System.nanoTime();
       load(engine);
       report(before, System.nanoTime() - startNanos);
+      engine.checkpoint(engine.marker());
       for (int size : sizes) {
         Stopwatch erasures = new Stopwatch();
         for (int i = 0; i < SUBJECTS_OF_EACH_SIZE; i++) {
           String subject = doomed(size, i);
+          if (cold) {
+            run(
+                "find",
+                folder.toString(),
+                "-type",
+                "f",
+                "-exec",
+                "dd",
+                "if={}",
+                "iflag=nocache",
+                "count=0",
+                "status=none",
+                ";");
+          }
           erasures.time(() -> erase(engine, subject, size));
         }
         System.out.println("erase rows=" + size + " " + erasures);
       }
-      Files.readAllLines(Path.of("/proc/self/io")).stream()
-          .filter(line -> line.matches("(read|write)_bytes.*"))
-          .forEach(System.out::println);
+      run("du", "-sm", folder.toString());
+      String self = "/proc/" + ProcessHandle.current().pid();
+      run("grep", "-hE", "^(VmHWM|write_bytes)", self + "/status", self + "/io");
     } finally {
       Folders.delete(folder);
     }
@@ -155,6 +175,10 @@ public final class EngineBenchmark implements Callable<Integer> {
     engine.commit(Positions.NONE);
     long left = engine.rows().verifier().count(target)[0];
     verify(removed == size && left == 0, "Of %s rows, %s went and %s stay", size, removed, left);
+  }
+
+  private static void run(String... command) throws IOException, InterruptedException {
+    new ProcessBuilder(command).inheritIO().start().waitFor();
   }
 
   private static String doomed(int size, long number) {
