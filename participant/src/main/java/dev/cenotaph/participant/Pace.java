@@ -9,6 +9,12 @@ final class Pace {
   private static final double EVEN_SPLIT_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final double MAX_REST_FACTOR = 3;
+
+  /** Every node sweeps a huge subject at the same moment, so each must take less of a machine. */
+  private static final double HUGE_EVEN_SPLIT_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final double HUGE_MAX_REST_FACTOR = 2;
+
   private static final long MEMORY_NANOS = Duration.ofMillis(200).toNanos();
   private static final int SMOOTHING = 16;
 
@@ -31,10 +37,18 @@ final class Pace {
   }
 
   Duration restAfter(long workNanos) {
+    return rest(workNanos, Math.min(latencyNanos / EVEN_SPLIT_NANOS, MAX_REST_FACTOR));
+  }
+
+  /** After a chunk of a subject that has more. */
+  Duration restAfterChunk(long workNanos) {
+    return rest(workNanos, Math.min(latencyNanos / HUGE_EVEN_SPLIT_NANOS, HUGE_MAX_REST_FACTOR));
+  }
+
+  private Duration rest(long workNanos, double factor) {
     if (loop.nanos() - observedAt > MEMORY_NANOS) {
       return Duration.ZERO;
     }
-    double factor = Math.min(latencyNanos / EVEN_SPLIT_NANOS, MAX_REST_FACTOR);
     return Duration.ofNanos((long) (Math.min(workNanos, MEMORY_NANOS) * factor));
   }
 }

@@ -97,7 +97,9 @@ final class SweepPass {
             part.get(i).rowsRemoved = removed[i];
             part.get(i).claimsDone = removed[i] < limit;
           }
-          if (parts.isEmpty() && part.stream().allMatch(Sweep::verifiable)) {
+          if (!part.stream().allMatch(Sweep::verifiable)) {
+            loop.schedule(tools.pace.restAfterChunk(swept.nanos), this::sweepNext);
+          } else if (parts.isEmpty()) {
             sweepNext();
           } else {
             loop.schedule(tools.pace.restAfter(swept.nanos), this::sweepNext);

@@ -19,11 +19,15 @@ final class ThreadTimes {
     Map<String, Long> byName = new TreeMap<>();
     long unaccounted = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     for (Path task : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
-      String name =
-          CharMatcher.inRange('0', '9').removeFrom(Files.readString(task.resolve("comm")));
-      long nanos = Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]);
-      byName.merge(name.strip(), nanos, Long::sum);
-      unaccounted -= nanos;
+      try {
+        String name =
+            CharMatcher.inRange('0', '9').removeFrom(Files.readString(task.resolve("comm")));
+        long nanos = Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]);
+        byName.merge(name.strip(), nanos, Long::sum);
+        unaccounted -= nanos;
+      } catch (IOException justEnded) {
+        // Its time stays unaccounted for.
+      }
     }
     byName.put(ENDED, unaccounted);
     return byName;

@@ -81,7 +81,7 @@ final class Tuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Rocks.Layout layout) {
     ColumnFamilyOptions options =
-        own(layout == Rocks.Layout.STAGED ? withInsertHints() : new ColumnFamilyOptions())
+        own(withInsertHints())
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(MEMTABLES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
