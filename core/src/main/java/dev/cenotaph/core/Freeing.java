@@ -47,6 +47,23 @@ public final class Freeing {
     freed(bytes);
   }
 
+  /**
+   * Frees a file that another takes the name of. Whoever still has it open finds it cut short.
+   *
+   * @param replacing says whether it has replaced the file, and durably
+   */
+  public void replaced(Path file, Io.Call<Boolean> replacing) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      long bytes = ownBytes(file);
+      if (replacing.call()) {
+        for (bytes -= STEP_BYTES; bytes > 0; bytes -= STEP_BYTES) {
+          channel.truncate(bytes);
+          freed(STEP_BYTES);
+        }
+      }
+    }
+  }
+
   /** What deleting it would free, which is nothing while it has another name. */
   private static long ownBytes(Path file) throws IOException {
     boolean onlyName = (int) Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS) == 1;

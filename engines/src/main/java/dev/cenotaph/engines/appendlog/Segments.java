@@ -167,16 +167,24 @@ final class Segments implements Closeable {
   }
 
   /** Saves a manifest that no longer names the replaced segments, and then deletes them. */
-  synchronized void dropReplaced() throws IOException {
-    if (!replaced.isEmpty()) {
-      save(view);
-      // Readers that start from now on have the new view.
-      holding(readers.writeLock(), () -> true);
-      for (Segment segment : replaced) {
-        segment.discard();
+  void dropReplaced() throws IOException {
+    List<Segment> old;
+    synchronized (this) {
+      old = List.copyOf(replaced);
+      if (old.isEmpty()) {
+        return;
       }
-      DurableFiles.sync(folder);
-      replaced.clear();
+      save(view);
+    }
+    // Readers that start from now on have the new view.
+    holding(readers.writeLock(), () -> true);
+    // This takes seconds, for which a flush must not wait.
+    for (Segment segment : old) {
+      segment.discard();
+    }
+    DurableFiles.sync(folder);
+    synchronized (this) {
+      replaced.removeAll(old);
     }
   }
 

@@ -58,7 +58,21 @@ public final class LogReader implements Closeable {
   }
 
   private Frame next() throws IOException {
-    SegmentFile segment = segment();
+    while (true) {
+      SegmentFile segment = segment();
+      try {
+        return nextIn(segment);
+      } catch (IOException e) {
+        // A purge cuts short the file that it has replaced, and that is no damage.
+        if (revision == segments.revision(sequence) && after >= segments.start()) {
+          throw e;
+        }
+        close();
+      }
+    }
+  }
+
+  private Frame nextIn(SegmentFile segment) throws IOException {
     SegmentFile.Header header = segment.header(position);
     while (header != null && header.last() <= after) {
       position = header.end();

@@ -6,6 +6,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Freeing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,12 +168,18 @@ final class Segments {
   }
 
   /** Puts the synced draft in a segment's place, unless that has been dropped meanwhile. */
-  synchronized void replaceByDraft(long sequence) throws IOException {
-    if (sequences.containsValue(sequence)) {
-      Files.move(folder.resolve(DRAFT), SegmentFile.path(folder, sequence), ATOMIC_MOVE);
-      revisions.add(sequence);
-      DurableFiles.sync(folder);
+  void replaceByDraft(long sequence) throws IOException {
+    new Freeing().replaced(SegmentFile.path(folder, sequence), () -> moveDraftTo(sequence));
+  }
+
+  private synchronized boolean moveDraftTo(long sequence) throws IOException {
+    if (!sequences.containsValue(sequence)) {
+      return false;
     }
+    Files.move(folder.resolve(DRAFT), SegmentFile.path(folder, sequence), ATOMIC_MOVE);
+    revisions.add(sequence);
+    DurableFiles.sync(folder);
+    return true;
   }
 
   /** Rises when the segment's file has been replaced. */

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Freeing;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -94,6 +98,29 @@ class WriteLogTest {
       append(log, 9, offset -> put(offset, 1 << 20));
       assertThat(log.durableOffset()).isEqualTo(9);
       assertThat(read(log, 0)).isEqualTo(synced);
+    }
+  }
+
+  @Test
+  void readersSeeNoDamageWhileAPurgeFreesTheSegmentsThatItReplaces() throws IOException {
+    try (WriteLog log = begin(2 * Freeing.STEP_BYTES)) {
+      for (int i = 0; i < 30; i++) {
+        append(log, 1, offset -> put(offset, 200_000));
+      }
+      var purges =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int i = 1; i <= 8; i++) {
+                  Tombstones one = erasing("s" + i);
+                  Io.run(() -> log.purge(30, one, Throttle.NONE));
+                }
+              },
+              task -> new Thread(task).start());
+      while (!purges.isDone()) {
+        assertThat(read(log, 26)).isEqualTo(synced.subList(26, 30));
+      }
+      purges.join();
+      assertThat(read(log, 0)).isEqualTo(synced.subList(8, 30));
     }
   }
 
@@ -255,6 +282,20 @@ class WriteLogTest {
     var batch = new Batch(size, 0, records, new CompletableFuture<>());
     log.append(batch);
     batch.durable().join();
+  }
+
+  private static Tombstones erasing(String erased) {
+    return new Tombstones() {
+      @Override
+      public long latest(String subject) {
+        return subject.equals(erased) ? 2 : 0;
+      }
+
+      @Override
+      public long position() {
+        return 0;
+      }
+    };
   }
 
   private static Change put(long offset, int valueBytes) {
