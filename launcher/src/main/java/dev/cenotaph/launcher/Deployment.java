@@ -33,6 +33,7 @@ public final class Deployment {
 
   private final Path dir;
   private final Placement placement;
+  private final Relays relays;
   private final ClusterMap map;
   private final ClusterFile.Tokens tokens;
   private final KeysFile keys;
@@ -46,6 +47,7 @@ public final class Deployment {
     checkArgument(!Files.isRegularFile(dir), "%s is a file, not a folder", dir);
     this.dir = dir.toAbsolutePath().normalize();
     placement = TopologyFile.read(topologyFile, TopologyFile::placement);
+    relays = new Relays(placement.topology(), placement.hosts());
     ClusterFile earlier = Layout.exists(dir) ? Layout.readClusterFile(dir) : null;
     checkArgument(
         earlier == null || (earlier.caPem() != null && !Files.exists(HostFile.in(dir))),
@@ -125,7 +127,7 @@ public final class Deployment {
         keys.ca().certify(node.name(), host.address()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
-        host.relayOf(node));
+        node.store() == null ? null : relays.of(host, node.name()));
   }
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.config.NodeSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -68,10 +67,6 @@ record Host(
   /** By default every interface, since a machine's own name often resolves to its loopback. */
   String listensOn() {
     return requireNonNullElse(bind, NodeConfig.isLoopback(address) ? address : "0.0.0.0");
-  }
-
-  @Nullable String relayOf(NodeSpec node) {
-    return node.store() == null || node.name().equals(relay) ? null : relay;
   }
 
   int firstPort() {

@@ -37,24 +37,6 @@ record Placement(Topology topology, List<Host> hosts) {
       checkArgument(
           at.size() == 1, "%s must be on exactly one host, but is on %s", node.name(), at);
     }
-    checkRelays(places, hosts);
-  }
-
-  private static void checkRelays(List<Place> places, List<Host> hosts) {
-    for (String relay : hosts.stream().map(Host::relay).filter(Objects::nonNull).toList()) {
-      Place node =
-          places.stream()
-              .filter(place -> place.store() != null && place.name().equals(relay))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new IllegalArgumentException(
-                          "the relay \"" + relay + "\" is no store node of the topology"));
-      checkArgument(
-          hosts.stream().anyMatch(host -> host.runs(node) && relay.equals(host.relay())),
-          "%s is a relay, so its own host must name it as such",
-          relay);
-    }
   }
 
   List<Place> nodesOn(Host host) {

@@ -116,7 +116,7 @@ class DeploymentTest {
         "\"ledger\"] | \"ledger-0\"] | ledger-1 must be on exactly one host",
         "\"authority-1\"] | \"authority-1\", \"ledger-0\"] | ledger-0 must be on exactly one host",
         "\"authority-1\"] | \"authority-1\", \"leger\"] | no node or store",
-        "\"authority-1\"] | \"authority-1\"], \"relay\": \"authority-0\" | is no store node",
+        "\"authority-1\"] | \"authority-1\"], \"relay\": \"authority-0\" | is no node of a built-in store",
         "\"authority-1\"] | \"authority-1\"], \"relay\": \"ledger-0\" | its own host must name it",
         "192.0.2.1 | a.example | two hosts",
         "192.0.2.1 | ../up | a DNS name or an IP address",
@@ -134,6 +134,15 @@ class DeploymentTest {
         .isThrownBy(() -> init(TOPOLOGY.replace(from, to), false))
         .withMessageContaining(message);
     assertThat(Layout.readClusterFile(dir)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64,", "65, ledger-0"})
+  void inALargeClusterAHostsFirstStoreNodeIsItsRelay(int shards, String relay) throws IOException {
+    init(TOPOLOGY.replace("\"ledger\": 2", "\"ledger\": " + shards), false);
+    assertThat(config("a.example", "ledger-1").relay()).isEqualTo(relay);
+    assertThat(config("a.example", "ledger-0").relay()).isNull();
+    assertThat(config("a.example", "authority-0").relay()).isNull();
   }
 
   @Test
