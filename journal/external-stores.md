@@ -33,6 +33,11 @@ They keep an id that the store chose, and go through the node's spool, so that s
 client can write under a subject that is no valid id, and the audit log rejects a whole batch for one of those, which would
 have blocked the spool for good. The agent escapes such ids. This was found by reading the audit log's checks.
 
+## Stopping
+
+The agent was stopped by an interrupt alone. One got SIGTERM just as its Redis went away, lost the interrupt, ran on for
+minutes, and claimed the next server on that port. It now has a flag as well.
+
 ## Left out
 
 External engines are not in the seeded simulation. `MirrorTest` scripts the three orderings, and the fault run uses a real

@@ -61,6 +61,9 @@ public final class Agent {
   private volatile @Nullable Session session;
   private volatile String trouble = "it is starting";
 
+  /** An interrupt alone is not enough, because a store's driver may swallow it. */
+  private volatile boolean stopping;
+
   private Agent(Node node, ExternalStore.Opener opener) {
     this.node = node;
     this.opener = opener;
@@ -105,6 +108,7 @@ public final class Agent {
       keeper.start();
       closer.register(
           () -> {
+            agent.stopping = true;
             keeper.interrupt();
             Uninterruptibles.joinUninterruptibly(keeper);
           });
@@ -141,7 +145,7 @@ public final class Agent {
           }
           trouble = cause;
         }
-        Thread.sleep(AFTER_LOSS.toMillis());
+        rest(AFTER_LOSS);
       }
     } catch (InterruptedException stopped) {
       LOG.info("The agent has stopped; the store closes when its lease ends");
@@ -159,13 +163,21 @@ public final class Agent {
         opened.store().check();
         if (opened.shipRefusals()) {
           idlePolls = 0;
+          rest(Duration.ZERO);
         } else {
-          Thread.sleep((idlePolls++ < BRISK_POLLS ? BRISK_POLL : POLL).toMillis());
+          rest(idlePolls++ < BRISK_POLLS ? BRISK_POLL : POLL);
         }
       }
       Fatal.halt("Stopping", new IllegalStateException("Another agent has started as this node"));
     } finally {
       session = null;
     }
+  }
+
+  private void rest(Duration time) throws InterruptedException {
+    if (stopping) {
+      throw new InterruptedException();
+    }
+    Thread.sleep(time.toMillis());
   }
 }
