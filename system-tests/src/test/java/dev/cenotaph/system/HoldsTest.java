@@ -10,34 +10,16 @@ import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.HeldException;
 import dev.cenotaph.system.TestCluster.Answer;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Legal holds, and the intake and list around them, on real processes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class HoldsTest {
-  private TestCluster cluster;
-
-  @BeforeAll
-  void up(@TempDir Path dir) throws IOException {
-    cluster = TestCluster.up(dir, TestCluster.ledgerAndCopy());
-  }
-
-  @AfterAll
-  void down() {
-    cluster.close();
-  }
-
+class HoldsTest extends SharedCluster {
   @Test
   void aHeldRequestTouchesNothingAndStartsWhenTheLastHoldIsLifted() throws IOException {
     cluster.put("ledger-0", "ann", 1, "before").expect(200);

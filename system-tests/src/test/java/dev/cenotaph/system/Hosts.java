@@ -1,8 +1,5 @@
 package dev.cenotaph.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.cenotaph.cli.Cenotaph;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.ExitGuard;
 import dev.cenotaph.launcher.Layout;
@@ -12,7 +9,6 @@ import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -109,19 +105,10 @@ final class Hosts implements AutoCloseable {
   static String command(
       Map<String, String> environment, int exitCode, Path dir, String... arguments)
       throws IOException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")));
-    command.add(Cenotaph.class.getName());
-    command.addAll(List.of(arguments));
-    command.addAll(List.of("--dir", dir.toString()));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    ProcessBuilder builder =
+        new ProcessBuilder(Run.cenotaphCommand(List.of(arguments), "--dir", dir.toString()));
     builder.environment().putAll(environment);
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.onExit().join().exitValue()).as(output).isEqualTo(exitCode);
-    return output;
+    return Run.of(builder).expect(exitCode);
   }
 
   private void killAll() {

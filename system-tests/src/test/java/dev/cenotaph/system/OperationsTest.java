@@ -15,30 +15,13 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator watches a cluster by: its metrics, its logs and the audit of its upkeep. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class OperationsTest {
+class OperationsTest extends SharedCluster {
   private static final Pattern METRIC = Pattern.compile("cenotaph_[a-z_]+");
   private static final List<String> AUTHORITY =
       List.of("authority-0", "authority-1", "authority-2");
-
-  private TestCluster cluster;
-
-  @BeforeAll
-  void up(@TempDir Path dir) throws IOException {
-    cluster = TestCluster.up(dir, TestCluster.ledgerAndCopy());
-  }
-
-  @AfterAll
-  void down() {
-    cluster.close();
-  }
 
   @Test
   void everyMetricThatTheRulesOrTheManualNameIsExported() throws IOException {

@@ -2,18 +2,15 @@ package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.cenotaph.cli.Cenotaph;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -27,13 +24,6 @@ class ProofTest extends SharedCluster {
       List.of("authority-0", "authority-1", "authority-2");
 
   @TempDir Path desk;
-
-  private record Run(int exitCode, String output) {
-    String expect(int code) {
-      assertThat(exitCode).as(output).isEqualTo(code);
-      return output;
-    }
-  }
 
   @Test
   void aCertificateTellsOfRefusalsBackupsAndRestores() throws Exception {
@@ -111,7 +101,8 @@ class ProofTest extends SharedCluster {
   @Test
   void theManualsCommandsCheckASignatureWithStandardTools() throws Exception {
     String probe = "command -v jq && openssl pkeyutl -help 2>&1 | grep -q rawin";
-    assumeTrue(run(List.of("bash", "-c", probe)).exitCode == 0, "jq and OpenSSL 3 are needed");
+    assumeTrue(
+        Run.of(desk, List.of("bash", "-c", probe)).exitCode() == 0, "jq and OpenSSL 3 are needed");
     Matcher block =
         Pattern.compile("```sh\n(jq .*?)```", Pattern.DOTALL)
             .matcher(Files.readString(Path.of("../docs/certificates.md")));
@@ -123,10 +114,10 @@ class ProofTest extends SharedCluster {
     operate("certificate", subject, "-o", "certificate.json").expect(0);
     operate("public-key", "-o", "public-key.pem").expect(0);
 
-    assertThat(run(commands).expect(0)).contains("Signature Verified Successfully");
+    assertThat(Run.of(desk, commands).expect(0)).contains("Signature Verified Successfully");
 
     edit("certificate.json", "\"generation\" : 2", "\"generation\" : 4");
-    run(commands).expect(1);
+    Run.of(desk, commands).expect(1);
   }
 
   private String fetch(String node, String path) {
@@ -145,27 +136,10 @@ class ProofTest extends SharedCluster {
   }
 
   private Run operate(String... arguments) throws Exception {
-    return cenotaph(List.of(arguments), "--dir", cluster.layout.dir().toString());
+    return Run.cenotaph(desk, List.of(arguments), "--dir", cluster.layout.dir().toString());
   }
 
   private Run verify(String file, String key, String... more) throws Exception {
-    return cenotaph(List.of("verify", file, "--key", key), more);
-  }
-
-  private Run cenotaph(List<String> arguments, String... more) throws Exception {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    List<String> command =
-        new ArrayList<>(
-            List.of(java, "-cp", System.getProperty("java.class.path"), Cenotaph.class.getName()));
-    command.addAll(arguments);
-    command.addAll(List.of(more));
-    return run(command);
-  }
-
-  private Run run(List<String> command) throws Exception {
-    Process process =
-        new ProcessBuilder(command).directory(desk.toFile()).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Run(process.waitFor(), output);
+    return Run.cenotaph(desk, List.of("verify", file, "--key", key), more);
   }
 }
