@@ -68,7 +68,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Lays the cluster out, and starts nothing. */
   TestCluster(Path dir, Topology topology) throws IOException {
-    layout = Layout.create(dir, new Plan(topology, Ports.findFree(topology)));
+    this(Layout.create(dir, new Plan(topology, Ports.findFree(topology))));
+  }
+
+  TestCluster(Layout layout) {
+    this.layout = layout;
     processes = LocalCluster.of(layout);
     tokens = layout.cluster().tokens();
     guard = new ExitGuard(processes::killAll);
