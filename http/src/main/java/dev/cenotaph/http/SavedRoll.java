@@ -1,9 +1,8 @@
 package dev.cenotaph.http;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -19,7 +18,7 @@ public final class SavedRoll {
 
   private record Contents(int format, String rollBase64) {
     Contents {
-      checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+      Formats.check(format, FORMAT);
     }
   }
 

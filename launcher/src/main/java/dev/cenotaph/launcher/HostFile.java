@@ -1,7 +1,6 @@
 package dev.cenotaph.launcher;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import dev.cenotaph.protocol.Formats;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -10,7 +9,7 @@ record HostFile(int format, String address, String dir, List<String> nodes) {
   static final int FORMAT = 1;
 
   HostFile {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
   }
 
   static Path in(Path bundle) {

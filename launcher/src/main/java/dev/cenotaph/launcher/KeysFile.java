@@ -1,7 +1,6 @@
 package dev.cenotaph.launcher;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import dev.cenotaph.protocol.Formats;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -10,7 +9,7 @@ record KeysFile(int format, CertificateAuthority ca, Map<String, String> nodeTok
   static final int FORMAT = 1;
 
   KeysFile {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
   }
 
   static Path in(Path dir) {

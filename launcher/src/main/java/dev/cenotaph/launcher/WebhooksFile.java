@@ -2,6 +2,7 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Webhook;
@@ -18,7 +19,7 @@ public record WebhooksFile(int format, List<Webhook> webhooks) {
   private static final int FORMAT = 1;
 
   public WebhooksFile {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
     checkArgument(webhooks != null, "\"webhooks\" is required");
   }
 

@@ -1,8 +1,7 @@
 package dev.cenotaph.bench.history;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.util.List;
 
@@ -19,6 +18,6 @@ public record Manifest(
   public record Outage(String node, long fromUs, long toUs) {}
 
   public Manifest {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
   }
 }

@@ -1,7 +1,6 @@
 package dev.cenotaph.protocol.config;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +24,7 @@ public record ClusterFile(
   public record Tokens(String operator, String auditor, String writer) {}
 
   public ClusterFile {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
   }
 
   public static ClusterFile read(Path file) {

@@ -3,6 +3,7 @@ package dev.cenotaph.protocol.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.InetAddresses;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,7 +38,7 @@ public record NodeConfig(
   public record Folders(String log, String backups, String auditSpool) {}
 
   public NodeConfig {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
     checkArgument(
         tls != null || isLoopback(bind),
         "without TLS a node listens only on loopback, not %s",

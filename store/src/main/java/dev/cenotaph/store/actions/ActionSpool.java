@@ -1,9 +1,9 @@
 package dev.cenotaph.store.actions;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.NodeAction;
@@ -27,7 +27,7 @@ public final class ActionSpool {
 
   record Saved(int format, String id, NodeAction.Kind kind, String by, long atMs) {
     Saved {
-      checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+      Formats.check(format, FORMAT);
     }
   }
 

@@ -1,13 +1,12 @@
 package dev.cenotaph.store.data;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.BackupInfo;
 import java.io.IOException;
@@ -27,7 +26,7 @@ public record Backup(
     static final int FORMAT = 1;
 
     Manifest {
-      checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+      Formats.check(format, FORMAT);
     }
 
     void write(Path folder) throws IOException {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ record History(int format, long logId, List<Epoch> epochs) {
   record Epoch(long id, long after) {}
 
   History {
-    checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+    Formats.check(format, FORMAT);
     checkArgument(epochs != null && !epochs.isEmpty(), "a history needs an epoch");
   }
 

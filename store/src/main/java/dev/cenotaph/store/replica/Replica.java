@@ -1,9 +1,8 @@
 package dev.cenotaph.store.replica;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
@@ -35,7 +34,7 @@ public final class Replica implements Duty {
     static final int FORMAT = 1;
 
     Reached {
-      checkArgument(format == FORMAT, "this release reads format %s, not %s", FORMAT, format);
+      Formats.check(format, FORMAT);
     }
   }
 
