@@ -14,11 +14,16 @@ import org.slf4j.LoggerFactory;
  * Puts frames at the end of the log. The next segment is prepared on another thread, and until it
  * is ready the current one simply grows, so a write never waits for it. Segments start small and
  * double, which keeps an idle store small.
+ *
+ * <p>A segment is prepared as zeros, so that a sync changes no metadata. That writes every byte
+ * twice, so a log that fills segments quickly, and whose syncs each carry much, goes without.
  */
 final class Appender implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
   private static final long FIRST_SEGMENT_BYTES = 1 << 20;
   private static final Duration RETRY = Duration.ofSeconds(10);
+
+  private static final long BUSY_BYTES_PER_S = 8 << 20;
 
   private final Segments segments;
   private final long maxSegmentBytes;
@@ -28,6 +33,8 @@ final class Appender implements Closeable {
   private long sequence;
   private long position;
   private long preparedBytes;
+  private long spareBytes;
+  private long rolledAtNanos = System.nanoTime();
   private long offset;
 
   Appender(Segments segments, Segments.Tail tail, long maxSegmentBytes) throws IOException {
@@ -37,7 +44,8 @@ final class Appender implements Closeable {
     sequence = tail.sequence();
     position = tail.position();
     offset = tail.offset();
-    prepare(sequence + 1, Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes));
+    spareBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
+    prepare(sequence + 1, spareBytes);
   }
 
   /** Writes and syncs a frame whose records start after room for a header in {@code buffer}. */
@@ -74,12 +82,16 @@ final class Appender implements Closeable {
     // Only the last segments may be without a frame.
     SegmentFile next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
     if (next != null) {
+      long now = System.nanoTime();
+      boolean busy = position > BUSY_BYTES_PER_S * ((now - rolledAtNanos) / 1e9);
+      rolledAtNanos = now;
       file.close();
       file = next;
       sequence++;
       position = SegmentFile.FIRST_FRAME;
-      preparedBytes = next.size();
-      prepare(sequence + 1, Math.min(2 * preparedBytes, maxSegmentBytes));
+      preparedBytes = spareBytes;
+      spareBytes = Math.min(2 * preparedBytes, maxSegmentBytes);
+      prepare(sequence + 1, busy ? SegmentFile.FIRST_FRAME : spareBytes);
     }
   }
 

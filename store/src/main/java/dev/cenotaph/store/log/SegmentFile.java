@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of one segment: a header, frames at multiples of 8 bytes, then zeros.
+ * The bytes of one segment: a header, frames at multiples of 8 bytes, then perhaps zeros.
  *
  * <pre>
  * header: magic:4 version:4 log id:8 sequence:8
