@@ -5,11 +5,13 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.sun.management.OperatingSystemMXBean;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreKind;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The command line of a node's JVM, sized for a machine that it shares with the other nodes. */
@@ -51,7 +53,7 @@ public final class Jvm {
     NodeFolder folder = layout.folder(node);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(sizing(layout.nodes().size()));
+    command.addAll(sizing(layout.nodes().size(), indexesOnHeap(layout, node)));
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Updates to the shared statistics file can stall a collection behind the disk's write-back.
     command.add("-XX:+PerfDisableSharedMem");
@@ -71,7 +73,7 @@ public final class Jvm {
     return command;
   }
 
-  private static List<String> sizing(int nodes) {
+  private static List<String> sizing(int nodes, boolean indexesOnHeap) {
     int cores = Runtime.getRuntime().availableProcessors();
     int seen = Math.min(cores, MAX_CORES_SEEN);
     // A busy thread handles many messages each time it wakes.
@@ -94,7 +96,7 @@ public final class Jvm {
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
-            : fewShortPauses(heapMib));
+            : fewShortPauses(heapMib, indexesOnHeap));
     if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_PREVENTIVE_GC) {
       // Those collections copy all of the old generation's candidates in one long pause.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UsePreventiveGC"));
@@ -107,21 +109,29 @@ public final class Jvm {
 
   /**
    * A request's objects die young and the rest live long, so a large young generation that promotes
-   * at once copies little, and rarely. Touching it first keeps page faults off the write path. The
-   * heap never shrinks, because growing it again would touch it during a pause.
+   * at once copies little, and rarely. Touching it first keeps page faults off the write path.
+   * Growing the heap touches it during a pause, so it starts large enough and never shrinks.
    */
-  private static List<String> fewShortPauses(long heapMib) {
+  private static List<String> fewShortPauses(long heapMib, boolean indexesOnHeap) {
     return List.of(
         "-XX:+UseG1GC",
-        "-Xms" + heapMib * 3 / 7 + "m",
+        "-Xms" + heapMib * (indexesOnHeap ? 5 : 3) / 7 + "m",
         "-Xmn" + heapMib / 5 + "m",
         "-XX:MaxTenuringThreshold=1",
         "-XX:+AlwaysPreTouch",
+        "-XX:MinHeapFreeRatio=10",
         "-XX:MaxHeapFreeRatio=100",
         "-XX:MaxGCPauseMillis=10",
         "-XX:G1HeapRegionSize=4m",
         "-XX:G1MixedGCCountTarget=32",
         "-XX:-UseDynamicNumberOfCompilerThreads");
+  }
+
+  private static boolean indexesOnHeap(Layout layout, String node) {
+    String store = layout.spec(node).store();
+    return store != null
+        && Set.of(StoreKind.SEARCH, StoreKind.APPEND_LOG)
+            .contains(layout.cluster().map().store(store).kind());
   }
 
   private static String mainClass(NodeSpec node) {
