@@ -69,6 +69,9 @@ through the whole state, and asked of each part whether its old value can say mo
 | Have each node verify again | The verifier uses an index, and the patrol's finds are often rows outside it. |
 | Treat every position as lapsed, without a record or an alarm | Chosen. The rule exists and is simulated: a clean pass, then sweep and verify. It costs a scan and a purge of every store. |
 
+On the default cluster of 17 nodes, with 50,000 erasures and no rows, on a shared machine, all were complete again 6 s after
+`restore` returned. A store with many rows takes as long as its scan, which was not timed.
+
 | Option for holds | Verdict |
 |---|---|
 | Copy holds to the stores | A hold would be safe only once a store had it, and every store team would learn who is under investigation. |

@@ -45,6 +45,35 @@ instead, which needs no sync. Three members in one process, 200 commits/s, no ot
 The CPU figures include compilation. We had hoped to halve them, but the cost is spread over a dozen hand-overs between
 threads. The separate heartbeat connection stays, or heartbeats would queue behind a 12 MiB command.
 
+## The work on speed
+
+Everything after 8f5a61a that touches syncs, the barrier, sweeps or the verifier was read in the same way, through e2c29e1.
+It was read, not run. Netty's source was not opened.
+
+| Change | Found |
+|---|---|
+| The frames port | Ordering, flow control, cancellation, TLS host names and the token and certificate checks match gRPC's. A node waited two hours to notice a dead caller; it now probes. Left: a caller with no valid token can make a node buffer one 16 MiB frame on each connection, and connections are not counted. |
+| The relay | It answers only from a round sent after the request, and a replaced node cannot pass through it. |
+| Sweeps that skip the fence index | A reopening is noted before any write of the new generation can be admitted. |
+| The journal's sync on its own thread | Sweeps are taken under the lock that writes the progress, so progress cannot get ahead of them. |
+| Blobs in packs | A pack is synced before a flush or a move names it, and the index is flushed before a pack is deleted. |
+| Batches encoded in Java; insert hints | The tags are RocksDB's, and concurrent memtable writes are off, as hints require. |
+| Freeing files slowly | Nothing with a second name or a reader is truncated, and a purge waits for the trash. |
+| A purged log segment, cut short under its readers | A reader that fails looks at the segment's revision, and opens the new file. |
+| The append log's purge | It held the flush's lock while it freed files slowly, which could stall the engine loop for seconds. Fixed. |
+
+### Were the checks loosened?
+
+No limit, seed, fault schedule or existing workload file was relaxed, and the bench's checker changed only to name subjects by slice.
+
+| Change | Effect |
+|---|---|
+| The PostgreSQL history no longer excuses refusals lost in a restore, and the Redis one gains a fault and checks unverified writes | Stricter |
+| Half of the simulation's clusters have relays | Wider, but a given seed now draws another run |
+| `--cluster` polls readiness every 10 ms for each node, if that is over 250 ms | Above 25 nodes, outages are timed more coarsely |
+| The bench's timers round up to 1 ms; counts go in batches; its handling of an acknowledgement left the network thread | The recorded times are still those of the real calls |
+| Two mutants quote new lines | Same meaning |
+
 ## The signing key on disk
 
 It is in clear in the audit group's log, snapshots and working table, in backups, and in a recovery's working copies. Backups
