@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Takes, runs and acknowledges the jobs of one shard. One take and one acknowledgement are in
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardWorker {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
+  private static final Duration WARNING_GAP = Duration.ofSeconds(1);
   private static final Duration TAKE_WAIT = Duration.ofMillis(500);
   private static final Executor AFTER_PAUSE =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
@@ -34,6 +36,8 @@ final class ShardWorker {
   private final Spacing takes = new Spacing(Duration.ofMillis(15));
   private final Spacing acknowledgements = new Spacing(Duration.ofMillis(25));
   private int running;
+  private long failures;
+  private long quietUntilNanos = System.nanoTime();
   private boolean taking;
   private boolean acking;
   private boolean stopping;
@@ -125,7 +129,7 @@ final class ShardWorker {
   private void finished(Job job, @Nullable Throwable thrown) {
     Job.Result result = job.result(thrown == null);
     if (result == Job.Result.FAILED) {
-      LOG.warn("Job {} of {} failed, and will be handed out again", job.id(), queue.name(), thrown);
+      logFailure(job, thrown);
     }
     try {
       options.listener().finished(job, result);
@@ -138,6 +142,25 @@ final class ShardWorker {
       }
       advance();
     }
+  }
+
+  /** When a store dies every job fails, and so many traces would hold up a network thread. */
+  private void logFailure(Job job, @Nullable Throwable thrown) {
+    Level level;
+    long failed;
+    synchronized (this) {
+      failed = ++failures;
+      long now = System.nanoTime();
+      level = now - quietUntilNanos >= 0 ? Level.WARN : Level.DEBUG;
+      quietUntilNanos = level == Level.WARN ? now + WARNING_GAP.toNanos() : quietUntilNanos;
+    }
+    LOG.atLevel(level)
+        .setCause(thrown)
+        .log(
+            "Job {} of {} failed, and will be handed out again; {} have failed so far",
+            job.id(),
+            queue.name(),
+            failed);
   }
 
   private void ack(List<Long> ids) {
