@@ -71,8 +71,7 @@ public final class Bench {
     Run started = new Run(options.workload(), cluster.map(), tag, history);
     run = started;
     Session session;
-    try (Clients clients =
-        new Clients(cluster, started.stores, options.workload().writes().clients())) {
+    try (Clients clients = new Clients(cluster, started)) {
       session =
           new Session(
               started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
