@@ -75,6 +75,12 @@ windows alternate with whole purges, in thousands of writes a second:
 The 13% is why the gentle share is 0.1. That it then costs under 10% is an inference, still to be measured on a quiet
 machine and on a whole cluster.
 
+On the whole cluster, `main.json` at 450,000 writes/s for 35 s with a purge asked for every 8 s and the large subject erased, the
+worst store's write p99 was 26.1 ms, against a gate of 25. That is one run, with other work on 8 of the cores, and the larger stores need not have
+finished a purge in it. Purge threads took about 0.5 of a core in all, and RocksDB's compactions 0.7. Before that run, replacing a log
+segment was changed to free the old one 4 MiB at a time (`sync-bursts.md`). The rests of that freeing count as work in the duty
+cycle, so a gentle purge of a log is slower than it need be.
+
 ## Details that matter
 
 - **RocksDB's manifest** names the first and last key of every file that it has seen. There is no call to replace it, and

@@ -148,3 +148,7 @@ Each segment left about 300 MB of arrays in the old generation, so the heap grew
 the sort's arrays and the blocks in which a segment is built are now reused. In `bench/engine`, side by side, the heap after
 a collection had swung between 360 and 860 MB, with mixed pauses, and now stayed between 430 and 460 with none. The collector's CPU
 fell from 0.54 to 0.19 µs a document.
+
+In the cluster, one later run still had a stall of 0.5 s in the search store, with no long collection. A profiler was being attached at
+the time, and the next run, without one, had the search store's p99 level with the others'. 15M documents at 61,000/s in `bench/engine`
+cost 11.6 µs each, of which merging was 2.2, and peaked at 1.4 GiB resident.

@@ -42,3 +42,9 @@ unlike unlinking it, reaches whoever else has it:
 - A purge waits for the renamed files too. It lists the folder twice, since a rename can hide a file from one listing.
 
 Pruning a backup takes turns of a second, because checkpoints run on the same thread.
+
+A purge replaces log segments by renaming over them. It holds the old file open and cuts that short afterwards, and a reader that
+then finds its file too short sees that the segment has been replaced, and opens the new one.
+
+With all of this, at 450,000 writes/s and with purges running, the probe's p99 was 6.6 ms and its slowest sync 17 ms, against 29 before.
+None of its slow syncs overlapped more than 12 MB of discards; most overlapped 5 to 26 MB of writes.
