@@ -12,7 +12,7 @@ crash could leave the two apart, and a file with no entry would escape the verif
 fine: 114 µs a write, and 84 ms to sweep 2,000 on 16 threads.
 
 `restored-replica.json` has 543,000 blobs of 108,600 subjects, and never finished. A copy cut to 20,000 subjects showed why: the
-burst completed at **about 100 erasures a second**, so the real one needed some 18 minutes. An unlink took about 370 µs on
+burst completed at **about 100 erasures a second**, so the real one would have needed some 18 minutes. An unlink took about 370 µs on
 ext4 with `discard`, and the 16 threads did not help, because they were shared out within a subject and each had five
 files. Every backup also made a link for each blob, and every checkpoint synced the whole file system.
 

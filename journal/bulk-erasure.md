@@ -40,12 +40,20 @@ the check, so stores gained a call that counts 1,000 subjects, and counts that w
 
 The first run to finish proved too little. Two of the three returning replicas had refused only 33 log records and 1. Their primaries kept
 128 MiB of log, which at that rate is under half a minute, so it seems that they had fetched a newer backup rather than replay their own.
-Primaries now keep 1 GiB.
+Primaries now keep 1 GiB, which cost that run 3 GB of disk. The three then refused 201,721, 268,444 and 1,381.
 
 ## The audit export
 
 It took about 7 µs an entry, which for 40M is almost five minutes. Half of the server's time was Jackson finding a serializer for
 each member of a map. Writing the members directly, on four threads, gave 40M entries in 24 s, verification included.
+
+## What is left
+
+- Write p99 with 40M tombstones was 44 ms against 19 ms, in a comparison that other differences spoil (`docs/tombstones.md`). The clean
+  one is a fresh cluster each way with no faults. The first suspect is G1, which marks two objects for every 64 fences.
+- A burst takes every core, and bystanders' p99 rose to 263 ms. The authority's apply thread used 0.7 of a core then,
+  probably on one table row for each erasure and store that removed anything.
+- After such a burst the bench spends 23 s looking up each subject's record of intent, one HTTP call at a time on 64 threads.
 
 ## Not tried
 
