@@ -21,6 +21,8 @@ import javax.net.ssl.SSLSession;
 public final class Callers implements ServerInterceptor {
   static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  static final Status NO_TOKEN =
+      Status.UNAUTHENTICATED.withDescription("Send a valid bearer token");
   private static final Context.Key<Grant> CALLER = Context.key("caller");
 
   private final Grants grants;
@@ -60,10 +62,9 @@ public final class Callers implements ServerInterceptor {
     Grant caller = grants.authenticate(headers.get(AUTHORIZATION)).orElse(null);
     if (caller == null || (caller.role() == Role.NODE && !certified(call, caller))) {
       call.close(
-          Status.UNAUTHENTICATED.withDescription(
-              caller == null
-                  ? "Send a valid bearer token"
-                  : "A node's token needs that node's certificate"),
+          caller == null
+              ? NO_TOKEN
+              : NO_TOKEN.withDescription("A node's token needs that node's certificate"),
           new Metadata());
       return new ServerCall.Listener<>() {};
     }

@@ -8,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.SimpleChannelInboundHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.grpc.netty.shaded.io.netty.handler.codec.TooLongFrameException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * network thread's next turn leaves in one system call. The abstract methods run on that thread.
  */
 abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final int LONGEST_FRAME = Limits.MESSAGE_BYTES + Frame.MAX_OVERHEAD_BYTES;
   private static final int ROOM_BYTES = 256 << 10;
 
   final EventLoop loop;
@@ -44,12 +46,12 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
   abstract void closed(@Nullable Throwable cause);
 
   void attach(Channel channel) {
-    int longest = Limits.MESSAGE_BYTES + Frame.MAX_OVERHEAD_BYTES;
-    channel
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(longest, 0, Frame.LENGTH_BYTES, 0, Frame.LENGTH_BYTES),
-            this);
+    channel.pipeline().addLast(new Splitter(), this);
+  }
+
+  /** The longest frame to accept next. At 0, whatever arrives is dropped. */
+  int longestFrame() {
+    return LONGEST_FRAME;
   }
 
   /** Starts sending, with what has waited for the connection. */
@@ -160,5 +162,22 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
                 later(this::gainedRoom);
               }
             });
+  }
+
+  private final class Splitter extends LengthFieldBasedFrameDecoder {
+    Splitter() {
+      super(LONGEST_FRAME, 0, Frame.LENGTH_BYTES, 0, Frame.LENGTH_BYTES);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+      if (longestFrame() == 0) {
+        in.skipBytes(in.readableBytes());
+      } else if (in.readableBytes() >= Frame.LENGTH_BYTES
+          && in.getUnsignedInt(in.readerIndex()) > longestFrame()) {
+        throw new TooLongFrameException();
+      }
+      return super.decode(context, in);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import dev.cenotaph.protocol.config.Grants;
 import io.grpc.Server;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
@@ -25,13 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** A gRPC server's services on a frames port as well. The two start and stop together. */
 final class FrameServer extends Server {
   private final Server grpc;
+  private final Grants grants;
   private final InetSocketAddress address;
   private final @Nullable SslContext tls;
   private final ChannelGroup sockets = new DefaultChannelGroup(NetworkThread.shared().next(), true);
   private @Nullable SocketAddress bound;
 
-  FrameServer(Server grpc, InetSocketAddress address, @Nullable SslContext tls) {
+  FrameServer(Server grpc, Grants grants, InetSocketAddress address, @Nullable SslContext tls) {
     this.grpc = grpc;
+    this.grants = grants;
     this.address = address;
     this.tls = tls;
   }
@@ -57,7 +60,7 @@ final class FrameServer extends Server {
                     if (tls != null) {
                       socket.pipeline().addLast(tls.newHandler(socket.alloc()));
                     }
-                    new ServedLink(socket, methods).attach(socket);
+                    new ServedLink(socket, grants, methods).attach(socket);
                   }
                 })
             .bind(address)

@@ -3,6 +3,7 @@ package dev.cenotaph.protocol.rpc;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.cenotaph.protocol.config.Grants;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
@@ -28,6 +29,7 @@ final class ServedLink extends FrameLink {
   private static final int HELLO_WITHIN_S = 120;
 
   private final Channel channel;
+  private final Grants grants;
   private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Map<Integer, ServedCall<?, ?>> calls = new HashMap<>();
   private final Set<ServedCall<?, ?>> pausedFor = new HashSet<>();
@@ -35,10 +37,12 @@ final class ServedLink extends FrameLink {
   private final Future<?> helloDue;
   private Attributes attributes = Attributes.EMPTY;
   private boolean greeted;
+  private boolean turnedAway;
 
-  ServedLink(Channel channel, Map<String, ServerMethodDefinition<?, ?>> methods) {
+  ServedLink(Channel channel, Grants grants, Map<String, ServerMethodDefinition<?, ?>> methods) {
     super(channel.eventLoop());
     this.channel = channel;
+    this.grants = grants;
     this.methods = methods;
     helloDue = loop.schedule(() -> close(channel, null), HELLO_WITHIN_S, TimeUnit.SECONDS);
   }
@@ -56,6 +60,15 @@ final class ServedLink extends FrameLink {
     if (behind ? pausedFor.add(call) : !pausedFor.isEmpty() && pausedFor.remove(call)) {
       pace();
     }
+  }
+
+  /** A caller with no token gets no memory here. */
+  @Override
+  int longestFrame() {
+    if (greeted) {
+      return super.longestFrame();
+    }
+    return turnedAway ? 0 : Frame.MAX_OVERHEAD_BYTES;
   }
 
   @Override
@@ -92,9 +105,11 @@ final class ServedLink extends FrameLink {
     checkState(hello.kind == Frame.Kind.HELLO, "The first frame must be HELLO");
     if (hello.code != Frame.VERSION) {
       String why = "This node speaks frames of version " + Frame.VERSION + ", not " + hello.code;
-      send(Frame.end(0, Status.UNIMPLEMENTED.withDescription(why)));
-      later(() -> close(channel, null));
-      open(channel);
+      turnAway(Status.UNIMPLEMENTED.withDescription(why));
+      return;
+    }
+    if (grants.authenticate(hello.text).isEmpty()) {
+      turnAway(Callers.NO_TOKEN);
       return;
     }
     greeted = true;
@@ -107,6 +122,13 @@ final class ServedLink extends FrameLink {
               .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, tls.engine().getSession())
               .build();
     }
+    open(channel);
+  }
+
+  /** The caller closes the connection. Closing it here could lose the reason on its way. */
+  private void turnAway(Status why) {
+    turnedAway = true;
+    send(Frame.end(0, why));
     open(channel);
   }
 

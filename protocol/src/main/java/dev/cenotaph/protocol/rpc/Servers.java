@@ -50,7 +50,7 @@ public final class Servers {
       return grpc;
     }
     InetSocketAddress frames = local(config, config.self().frames());
-    return listen(new FrameServer(grpc, frames, context(config.tls())), frames);
+    return listen(new FrameServer(grpc, grants, frames, context(config.tls())), frames);
   }
 
   private static InetSocketAddress local(NodeConfig config, String advertised) {

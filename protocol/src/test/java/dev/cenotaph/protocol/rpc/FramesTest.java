@@ -33,6 +33,7 @@ import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -102,7 +103,8 @@ class FramesTest {
   @Test
   void unknownTokenIsTurnedAway() {
     assertThat(
-            failure(RowsGrpc.newFutureStub(channel("other")).count(subjectOfLength(1))).getCode())
+            failure(RowsGrpc.newFutureStub(channel("other")).count(subjectOfLength(5 << 20)))
+                .getCode())
         .isEqualTo(Status.Code.UNAUTHENTICATED);
   }
 
@@ -164,7 +166,14 @@ class FramesTest {
       DataInputStream in = new DataInputStream(socket.getInputStream());
       Frame answer = new Frame(Unpooled.wrappedBuffer(in.readNBytes(in.readInt())));
       assertThat(answer.status().getDescription()).contains("version 1, not 9");
-      assertThat(in.read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void callerWithNoTokenCannotStartALargeFrame() throws IOException {
+    try (Socket socket = socket()) {
+      new DataOutputStream(socket.getOutputStream()).writeInt(1 << 20);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
 
