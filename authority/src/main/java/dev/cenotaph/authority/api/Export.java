@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.api;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
@@ -17,7 +18,6 @@ import io.javalin.http.Handler;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,23 +73,26 @@ final class Export implements Handler {
     for (int i = 0; i < names.size(); i++) {
       read(names.get(i), probes.get(i));
     }
+    JsonGenerator json = Json.MAPPER.createGenerator(out).setRootValueSeparator(null);
+    json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
     for (String name : names) {
-      copy(stores.open(name), before, out);
+      copy(stores.open(name), before, json);
     }
     requireUnchanged(before);
   }
 
-  private void copy(StoreClient store, SubjectState before, OutputStream out)
+  private void copy(StoreClient store, SubjectState before, JsonGenerator json)
       throws IOException, InterruptedException {
     String cursor = "";
     do {
       RowPage page = read(store.name(), store.list(before.getSubject(), cursor, Limits.PAGE_ROWS));
       for (Row row : page.getRowsList()) {
-        if (!writeLine(store, row, out)) {
+        if (!writeLine(store, row, json)) {
           requireUnchanged(before);
           throw new Problem(409, "A row was deleted during the export; ask again");
         }
       }
+      json.flush();
       cursor = page.getNext();
     } while (!cursor.isEmpty());
   }
@@ -103,25 +106,39 @@ final class Export implements Handler {
   }
 
   /** Returns false if the row's value, too large for its page, is no longer there. */
-  private static boolean writeLine(StoreClient store, Row row, OutputStream out)
+  private static boolean writeLine(StoreClient store, Row row, JsonGenerator json)
       throws IOException, InterruptedException {
-    String head =
-        "{\"store\":%s,\"key\":%s,\"generation\":%s,\"value\":\""
-            .formatted(
-                Json.MAPPER.writeValueAsString(store.name()),
-                Json.MAPPER.writeValueAsString(row.getKey()),
-                row.getGeneration());
-    out.write(head.getBytes(StandardCharsets.UTF_8));
+    json.writeStartObject();
+    json.writeStringField("store", store.name());
+    json.writeStringField("key", row.getKey());
+    json.writeNumberField("generation", row.getGeneration());
+    json.writeFieldName("value");
+    if (row.getSize() <= row.getValue().size()) {
+      json.writeBinary(row.getValue().toByteArray());
+    } else if (!streamValue(store, row, json)) {
+      return false;
+    }
+    json.writeEndObject();
+    json.writeRaw('\n');
+    return true;
+  }
+
+  /**
+   * The generator can only pull a value and a download pushes it, so it goes round the generator.
+   */
+  private static boolean streamValue(StoreClient store, Row row, JsonGenerator json)
+      throws IOException, InterruptedException {
+    json.writeRawValue("\"");
+    json.flush();
+    OutputStream out = (OutputStream) json.getOutputTarget();
     try (OutputStream base64 = Base64.getEncoder().wrap(new LeftOpen(out))) {
-      if (row.getSize() <= row.getValue().size()) {
-        row.getValue().writeTo(base64);
-      } else if (!store.download(row.getSubject(), row.getKey(), base64)) {
+      if (!store.download(row.getSubject(), row.getKey(), base64)) {
         return false;
       }
     } catch (StatusRuntimeException e) {
       throw unreadable(store.name(), e);
     }
-    out.write("\"}\n".getBytes(StandardCharsets.UTF_8));
+    json.writeRaw('"');
     return true;
   }
 
