@@ -35,6 +35,7 @@ import dev.cenotaph.cli.proof.RotateKeyCommand;
 import dev.cenotaph.cli.proof.VerifyCommand;
 import dev.cenotaph.cli.redis.RedisCommand;
 import dev.cenotaph.cli.remote.Failure;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,44 +49,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "cenotaph",
     description = "Erases a person from many independent stores, and keeps them erased.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      InitCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      StartCommand.class,
-      StopCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      RecoverCommand.class,
-      ScrubCommand.class,
-      AcceptLossCommand.class,
-      RedisCommand.class,
-      EraseCommand.class,
-      StatusCommand.class,
-      ExportCommand.class,
-      AuditCommand.class,
-      ReopenCommand.class,
-      ErasuresCommand.class,
-      CancelCommand.class,
-      RetryCommand.class,
-      AlertsCommand.class,
-      HoldCommands.class,
-      StoreCommands.class,
-      TokenCommands.class,
-      WebhookCommands.class,
-      RecheckCommand.class,
-      PurgeCommand.class,
-      CertificateCommand.class,
-      VerifyCommand.class,
-      PublicKeyCommand.class,
-      RotateKeyCommand.class,
-      AuditExportCommand.class,
-      CheckpointCommand.class,
-      CompletionCommand.class,
-      PostgresCommand.class,
-      BenchCommand.class
-    },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Done",
@@ -103,6 +66,45 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  cenotaph erase cus-1042 --wait --dir run"
     })
 public final class Cenotaph {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          InitCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          StartCommand.class,
+          StopCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          RecoverCommand.class,
+          ScrubCommand.class,
+          AcceptLossCommand.class,
+          RedisCommand.class,
+          EraseCommand.class,
+          StatusCommand.class,
+          ExportCommand.class,
+          AuditCommand.class,
+          ReopenCommand.class,
+          ErasuresCommand.class,
+          CancelCommand.class,
+          RetryCommand.class,
+          AlertsCommand.class,
+          HoldCommands.class,
+          StoreCommands.class,
+          TokenCommands.class,
+          WebhookCommands.class,
+          RecheckCommand.class,
+          PurgeCommand.class,
+          CertificateCommand.class,
+          VerifyCommand.class,
+          PublicKeyCommand.class,
+          RotateKeyCommand.class,
+          AuditExportCommand.class,
+          CheckpointCommand.class,
+          CompletionCommand.class,
+          PostgresCommand.class,
+          BenchCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -111,15 +113,28 @@ public final class Cenotaph {
   boolean help;
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Cenotaph())
+  /** The parser for these arguments. With none, it knows every command. */
+  static CommandLine commandLine(String... args) {
+    CommandLine root = new CommandLine(new Cenotaph());
+    commandsFor(args).forEach(root::addSubcommand);
+    return root
         // "@name" is a valid subject id, and must not be read as a file of arguments.
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Cenotaph::reportUsage)
         .setExecutionExceptionHandler(Cenotaph::report);
+  }
+
+  /** Reading every command's options takes longer than most commands do. */
+  private static List<Class<?>> commandsFor(String[] args) {
+    for (Class<?> command : COMMANDS) {
+      if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {
+        return command == CompletionCommand.class ? COMMANDS : List.of(command);
+      }
+    }
+    return COMMANDS;
   }
 
   private static int reportUsage(ParameterException e, String[] args) {

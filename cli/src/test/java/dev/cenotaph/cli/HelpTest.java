@@ -36,7 +36,7 @@ class HelpTest {
   private static String run(String line) {
     StringWriter out = new StringWriter();
     String[] args = Splitter.on(' ').splitToStream(line).skip(1).toArray(String[]::new);
-    CommandLine command = Cenotaph.commandLine().setUsageHelpWidth(300);
+    CommandLine command = Cenotaph.commandLine(args).setUsageHelpWidth(300);
     assertThat(command.setOut(new PrintWriter(out)).execute(args)).isZero();
     return out.toString();
   }
@@ -56,7 +56,7 @@ class HelpTest {
     for (String example : examples) {
       String[] args =
           WORD.matcher(example).results().skip(1).map(MatchResult::group).toArray(String[]::new);
-      assertThat(Cenotaph.commandLine().parseArgs(args).hasSubcommand()).as(example).isTrue();
+      assertThat(Cenotaph.commandLine(args).parseArgs(args).hasSubcommand()).as(example).isTrue();
     }
   }
 
