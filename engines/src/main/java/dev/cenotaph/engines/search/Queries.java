@@ -1,6 +1,7 @@
 package dev.cenotaph.engines.search;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,15 +19,17 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.FilterCollector;
-import org.apache.lucene.search.FilterLeafCollector;
+import org.apache.lucene.search.FilterScorable;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopScoreDocCollector;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and runs users' queries. Their syntax cannot name a field, so they reach only text. */
 final class Queries {
@@ -90,15 +93,7 @@ final class Queries {
       return new FilterCollector(best) {
         @Override
         public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
-          Documents.Sources sources = new Documents.Sources(leaf.reader());
-          return new FilterLeafCollector(super.getLeafCollector(leaf)) {
-            @Override
-            public void collect(int doc) throws IOException {
-              if (filter.shows(leaf.reader(), sources.of(doc))) {
-                super.collect(doc);
-              }
-            }
-          };
+          return new ShownInSegment(super.getLeafCollector(leaf), leaf.reader(), filter);
         }
       };
     }
@@ -106,6 +101,52 @@ final class Queries {
     @Override
     public TopDocs reduce(Collection<Collector> collectors) {
       return best.topDocs();
+    }
+  }
+
+  /**
+   * Finding a document's row costs far more than scoring it, so only a document that could be among
+   * the best is judged. Lucene itself skips the others only by whole blocks.
+   */
+  private static final class ShownInSegment implements LeafCollector {
+    private final LeafCollector best;
+    private final LeafReader segment;
+    private final Documents.Sources sources;
+    private final Judge filter;
+    private @Nullable Scorable scorer;
+    private float lowestWanted;
+
+    ShownInSegment(LeafCollector best, LeafReader segment, Judge filter) throws IOException {
+      this.best = best;
+      this.segment = segment;
+      this.filter = filter;
+      sources = new Documents.Sources(segment);
+    }
+
+    @Override
+    public void setScorer(Scorable scorer) throws IOException {
+      this.scorer = scorer;
+      best.setScorer(
+          new FilterScorable(scorer) {
+            @Override
+            public void setMinCompetitiveScore(float score) throws IOException {
+              lowestWanted = score;
+              in.setMinCompetitiveScore(score);
+            }
+          });
+    }
+
+    @Override
+    public void collect(int doc) throws IOException {
+      if (requireNonNull(scorer).score() >= lowestWanted
+          && filter.shows(segment, sources.of(doc))) {
+        best.collect(doc);
+      }
+    }
+
+    @Override
+    public void finish() throws IOException {
+      best.finish();
     }
   }
 }

@@ -13,9 +13,11 @@ import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
 import dev.cenotaph.engines.kv.KeyValueEngine;
+import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +95,28 @@ class SearchEngineTest extends RowEngineContract {
       assertThat(engine.search("tax", 1, subject -> subject.equals("ann") ? 1 : 0))
           .map(StoredRow::key)
           .containsExactly("c");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tax", "tax | due", "tax due"})
+  void theBestFewAreTheStartOfTheWholeRanking(String query) throws IOException {
+    Random random = new Random(1);
+    ReadFilter withoutAnn = subject -> subject.equals("ann") ? 1 : 0;
+    try (TextSearch engine = new SearchEngine(root)) {
+      for (int row = 1; row <= 900; row++) {
+        String text = "tax ".repeat(1 + random.nextInt(9)) + "due ".repeat(1 + random.nextInt(9));
+        engine.apply(List.of(put(row, row % 3 == 0 ? "ann" : "bob", 1, "k" + row, text)));
+        if (row % 400 == 0) {
+          engine.flush();
+        }
+      }
+      List<String> all =
+          engine.search(query, 1000, withoutAnn).stream().map(StoredRow::key).toList();
+      assertThat(all).hasSize(600);
+      assertThat(engine.search(query, 25, withoutAnn))
+          .map(StoredRow::key)
+          .isEqualTo(all.subList(0, 25));
     }
   }
 
