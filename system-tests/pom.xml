@@ -80,7 +80,6 @@
         <configuration>
           <!-- One class at a time for every eight cores, each JVM with its own ports. -->
           <forkCount>0.125C</forkCount>
-          <argLine>-Dcenotaph.portLane=${surefire.forkNumber}</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -22,17 +22,9 @@ public final class Ports {
   static final int PER_AUTHORITY_NODE = 5;
 
   // Below Linux's ephemeral range, where an outgoing connection could take a stopped node's port.
-  private static final int SEARCH_FROM = 10_000;
-  private static final int SEARCH_TO = 20_000;
+  public static final int SEARCH_FROM = 10_000;
+  public static final int SEARCH_TO = 20_000;
   private static final int SEARCH_TRIES = 100;
-
-  /**
-   * A stopped node's ports look free. So JVMs that lay out clusters side by side each set this
-   * property to a number of their own, and search only that share of the range.
-   */
-  private static final String LANE_PROPERTY = "cenotaph.portLane";
-
-  private static final int LANE_PORTS = 500;
 
   private Ports() {}
 
@@ -42,9 +34,11 @@ public final class Ports {
 
   /** A base port from which all that the topology needs are free just now. */
   public static int findFree(Topology topology) throws IOException {
-    Integer lane = Integer.getInteger(LANE_PROPERTY);
-    int from = SEARCH_FROM + (lane == null ? 0 : lane * LANE_PORTS % (SEARCH_TO - SEARCH_FROM));
-    int to = lane == null ? SEARCH_TO : from + LANE_PORTS;
+    return findFree(topology, SEARCH_FROM, SEARCH_TO);
+  }
+
+  /** The same, among the ports from {@code from} to just below {@code to}. */
+  public static int findFree(Topology topology, int from, int to) throws IOException {
     return ThreadLocalRandom.current()
         .ints(SEARCH_TRIES, from, to - needed(topology))
         .filter(base -> firstTaken(base, needed(topology)).isEmpty())

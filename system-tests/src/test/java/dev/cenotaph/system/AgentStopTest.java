@@ -7,7 +7,6 @@ import dev.cenotaph.agent.ExternalStore;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.Plan;
-import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.Closeable;
@@ -25,7 +24,7 @@ class AgentStopTest {
     String stores = "{\"stores\": [{\"name\": \"cache\", \"kind\": \"external\"}]}";
     Topology topology = Topology.read(Files.writeString(dir.resolve("topology.json"), stores));
     Layout layout =
-        Layout.create(dir.resolve("cluster"), new Plan(topology, Ports.findFree(topology)));
+        Layout.create(dir.resolve("cluster"), new Plan(topology, PortLane.findFree(topology)));
     CountDownLatch connecting = new CountDownLatch(1);
     ExternalStore.Opener driver =
         () -> {

@@ -4,7 +4,6 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.ExitGuard;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
-import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -26,7 +25,7 @@ final class Hosts implements AutoCloseable {
   static final List<String> ADDRESSES = List.of("localhost", "127.0.0.2", "127.0.0.3");
 
   private final Path root;
-  private final int basePort = Ports.findFree(Topology.standard());
+  private final int basePort = PortLane.findFree(Topology.standard());
   private final ExitGuard guard = new ExitGuard(this::killAll);
 
   private String relay;

@@ -14,7 +14,6 @@ import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
-import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -68,7 +67,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Lays the cluster out, and starts nothing. */
   TestCluster(Path dir, Topology topology) throws IOException {
-    this(Layout.create(dir, new Plan(topology, Ports.findFree(topology))));
+    this(Layout.create(dir, new Plan(topology, PortLane.findFree(topology))));
   }
 
   TestCluster(Layout layout) {

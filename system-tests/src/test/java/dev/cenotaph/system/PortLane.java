@@ -1,0 +1,33 @@
+package dev.cenotaph.system;
+
+import dev.cenotaph.launcher.Ports;
+import dev.cenotaph.launcher.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+
+/**
+ * This JVM's share of the ports. A stopped node's ports look free, so every test JVM on the
+ * machine, of this build or another, keeps to a lane of its own. It holds the lane's first port.
+ */
+final class PortLane {
+  private static final int PORTS = 500;
+  private static final ServerSocket HELD = claim();
+
+  private PortLane() {}
+
+  static int findFree(Topology topology) throws IOException {
+    return Ports.findFree(topology, HELD.getLocalPort() + 1, HELD.getLocalPort() + PORTS);
+  }
+
+  private static ServerSocket claim() {
+    for (int first = Ports.SEARCH_FROM; first < Ports.SEARCH_TO; first += PORTS) {
+      try {
+        return new ServerSocket(first, 1, InetAddress.getLoopbackAddress());
+      } catch (IOException taken) {
+        // The next lane may be free.
+      }
+    }
+    throw new IllegalStateException("Every lane of ports is taken");
+  }
+}
