@@ -4,15 +4,30 @@ A store must know every acknowledged erasure before it judges a request. It can 
 [barrier](barrier.md)), or be promised that nothing is acknowledged without it for a while (a lease). A payments store
 also wants to go on writing while the whole authority is away, which a barrier cannot give.
 
-All three designs are built behind one gate. **Their latency and CPU have not been compared:** the only machine to hand
-had a load average above 130. The first row below is a result of `FrozenClockTest`; the others follow from the code.
+All three designs are built behind one gate, and were measured on virtual machines about 3 ms apart, at 5,000 writes/s
+with 5 s leases. Each figure is one run of 20 s; `docs/leases.md` has the set-up.
 
 | | Barrier | Lease for outages | Lease always |
 |---|---|---|---|
-| Frozen clock on a store that is cut off | Declines the erased subject's write | Accepts it | Accepts it |
-| A request waits for | A round trip | A round trip, or about 150 ms when an outage begins | Nothing |
-| Acknowledgement with a dead store, 5 s lease | Not delayed | Up to 6.2 s, once | Up to 6.2 s, once |
-| Authority away for 5 s | Writes wait | Writes go on | Writes go on |
+| Write p50 / p99, ms | 7.7 / 14.7 | 6.9 / 14.1 | 2.2 / 6.3 |
+| Read p99, ms | 10.1 | 9.4 | 5.2 |
+| Servers' CPU, cores | 4.0 | 4.0 | 3.8 |
+| Acknowledgement p99, ms | 12 | 18 | 21 |
+| The same with a store dead for 8 s | 12 ms | 5.8 s | 5.8 s |
+| Longest write with the authority paused for 5 s | 5.0 s | 198 ms | 156 ms |
+| One store 40 ms from the authority: its write p99 / everyone's acknowledgement p99, ms | 60 / 27 | 60 / 76 | 7 / 103 |
+| Frozen clock: the erased subject's write | 503 after 11 s | 200 | 200 |
+
+For the last row the store was stopped with SIGSTOP and cut off from the authority, and the subject was erased. With a
+lease the acknowledgement took 4.2 to 4.4 s. The store was then continued with its monotonic clock set back by the length
+of the stop, through a preloaded `clock_gettime`, and sent a write. `FrozenClockTest` shows the same in the simulation.
+
+- **The guess that a lease saves CPU was wrong** at this rate: 4%, all of it on the authority. Batching had already made
+  barriers cheap beside the requests themselves.
+- **Distance is not saved but moved.** A far holder must report each fence before the acknowledgement, so its round trips
+  are paid by every erasure instead of by its own writes.
+- A first attempt ran all 17 JVMs and the bench on one 8-core machine. The servers alone took 4 to 8 cores there, and write
+  p99 in the steady run was 136 to 153 ms in every mode, which compared nothing.
 
 ## Decision
 
@@ -34,5 +49,4 @@ on a path that the barrier keeps it off. Instead each authority node vouches for
 
 ## Open
 
-What a lease saves in latency and CPU, and what a barrier costs with 40 ms to the authority. The
-[workloads](../docs/leases.md#comparing-the-modes) for the first exist; the second needs a delay on the network too.
+The modes were compared at 5,000 writes/s only, and the blackout was `lease-blackout.json`'s, not the one at 200,000/s.
