@@ -59,9 +59,6 @@ See `bulk-erasure.md`.
 - That the idle class is harmless for anything a write does not wait for. The search indexer starved in it at
   350,000/s while five cores stood idle, and erasures waited 10 s behind it. It was taken out.
 
-## Not yet tried
+## What came next
 
-- Reads on a stream. Each is its own gRPC call; the profiles suggest that they take about a quarter of a node's CPU.
-- The barrier outside gRPC. The kernel is under a third of the gate thread's time.
-- Pinning each node to cores, which would test the cold-cache explanation.
-- Shipping refusals to the audit leader directly, and fewer Raft commits for receipts: Ratis is 30% of the authority's CPU.
+`frames.md` took calls off HTTP/2, and `write-tail.md` follows the tail from there.

@@ -32,8 +32,8 @@ ext4. The 32-core machine was shared, at a load average of about 65.
 | 256 B | 0.26 / 3.40 | 0.18 / 1.47 |
 | 32 KiB | 0.46 / 6.69 | 0.21 / 4.29 |
 
-So the next segment is filled with zeros on another thread. That writes every log byte twice; whether
-it still pays when the disk's bandwidth is the limit has not been measured. Reusing old segments
+So the next segment is filled with zeros on another thread. That writes every log byte twice, so
+a busy log now goes without (`write-tail.md`). Reusing old segments
 would save the zeros, but would keep erased bytes in live files. Segments are named by sequence
 rather than first offset, so moving to the next takes no rename or folder sync on the write path, and
 a missing file shows as a gap. If the next is not ready, the current one just grows.
