@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class AuditCommand extends ClusterCommand {
   private static final Set<String> NOT_DETAILS = Set.of("at", "type", "log", "position");
+  private static final Pattern PLAIN_WORD = Pattern.compile("\\p{Graph}+");
 
   @Parameters(paramLabel = "SUBJECT", arity = "0..1", description = "Only this subject's events.")
   @Nullable String subject;
@@ -54,7 +56,7 @@ public final class AuditCommand extends ClusterCommand {
             filters,
             event -> {
               events.increment();
-              print(event, describe(event));
+              print(event, json ? "" : describe(event));
             });
     if (events.sum() == 0) {
       remarks()
@@ -84,6 +86,6 @@ public final class AuditCommand extends ClusterCommand {
 
   /** Free text is quoted as JSON, so that it cannot pass for another member or another line. */
   private static String word(JsonNode value) {
-    return value.asText().matches("\\p{Graph}+") ? value.asText() : value.toString();
+    return PLAIN_WORD.matcher(value.asText()).matches() ? value.asText() : value.toString();
   }
 }
