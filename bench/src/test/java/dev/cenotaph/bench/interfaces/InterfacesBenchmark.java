@@ -27,6 +27,9 @@ public final class InterfacesBenchmark implements Callable<Integer> {
   @Option(names = "--only", description = "Time the cases whose names hold this pattern")
   private Pattern only = Pattern.compile("");
 
+  @Option(names = "--callers", description = "How many threads a rate is measured with")
+  private int callers = 32;
+
   @Option(names = "--loaded", description = "Use an earlier run's cluster, which must be up")
   private boolean loaded;
 
@@ -55,7 +58,7 @@ public final class InterfacesBenchmark implements Callable<Integer> {
 
   private void measure(Cli cli) throws Exception {
     ClusterFile cluster = ClusterFile.read(dir.resolve("cluster.json"));
-    Timing timing = new Timing(only);
+    Timing timing = new Timing(only, callers);
     Http http = new Http(cluster);
     try (var writer = new CenotaphClient(cluster, cluster.tokens().writer());
         var operator = new CenotaphClient(cluster, cluster.tokens().operator())) {

@@ -12,8 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 
 /** Times the cases whose names match {@code only}, and prints a line for each. */
-record Timing(Pattern only) {
-  private static final int CALLERS = 32;
+record Timing(Pattern only, int manyCallers) {
   private static final int WARMUP_S = 3;
   private static final int MANY_CALLERS_S = 2;
   private static final int ONE_CALLER_S = 1;
@@ -31,8 +30,8 @@ record Timing(Pattern only) {
   /** For a short call: many callers' rate in a closed loop, then one caller's latency. */
   void loop(String name, Call call) throws Exception {
     if (only.matcher(name).find()) {
-      callsPerSecond(call, CALLERS, WARMUP_S, new Latencies());
-      double rate = callsPerSecond(call, CALLERS, MANY_CALLERS_S, new Latencies());
+      callsPerSecond(call, manyCallers, WARMUP_S, new Latencies());
+      double rate = callsPerSecond(call, manyCallers, MANY_CALLERS_S, new Latencies());
       Latencies alone = new Latencies();
       callsPerSecond(call, 1, ONE_CALLER_S, alone);
       System.out.printf(

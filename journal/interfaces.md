@@ -1,0 +1,38 @@
+# Reads, exports and the command line: what was slow
+
+Only writes through the Java client had been timed. `bench/interfaces` times the rest on 3.35M rows; the method and
+today's figures are in [docs/interfaces.md](../docs/interfaces.md). Everything here ran on 8 cores of a **shared**
+machine, at load averages of 38 to 112. Between two whole runs, code that had not changed sped up by as much as three
+times. So each change below was compared with the old code on one loaded cluster, within two minutes.
+
+## Changed
+
+| Case | What showed it | Change | Before | After |
+|---|---|---|---|---|
+| Search for a word in every row | A tenth of a rare word's rate. 64% of the node's profile was in our collector. | Judge only a hit that could be among the best | 911/s, p50 4.1 ms | 2,851/s, p50 2.5 ms |
+| Export of 500,000 rows | Four fifths of the handler's profile was writing lines | One JSON generator for the response | 3.4 CPU-s on the authority; 4.2 to 5.6 s | 2.2 CPU-s; 4.1 to 4.7 s |
+| A command's start (`status`, median of 5) | 72 of our classes loaded for one look-up | Give picocli only the command that was named | 0.74 s | 0.60 s |
+| `audit --json`, 100,000 events (median of 3) | Three times as long as the same pages over HTTP | Skip the text form, and compile its pattern once | 4.5 s | 3.0 s |
+
+**Search.** Hidden rows are dropped before ranking, so the collector read each hit's id, asked the fence, and took the
+index's lock to see whether it was overwritten. Lucene skips low scores only by whole blocks. Its top-hits collector
+already tells the scorer the lowest score that it still wants, so ours listens to that. A hidden row never reaches the
+collector and cannot raise that score. A seeded test compares the best few with the start of the whole ranking.
+
+**The export was a wrong guess.** The formatting looked like the whole cost, and removing it saved a third of the
+authority's CPU and no wall time that these runs can show. An export is 500 pages, one after another, each a barrier, a
+listing and a write, on nine stores whose listing code was barely compiled. Timed by store before the change, a page took
+7 to 19 ms, the blob stores' the longest.
+
+## Left as it is
+
+- **Fetching an export's next page early** would overlap the store's work with the authority's. But a page read before an
+  erasure could then start to leave after the erasure was acknowledged. Reading stores side by side has the same flaw.
+  Four seconds for half a million rows did not justify it.
+- **A get on an append log** takes 13 ms for a subject of 80,001 rows, against 1.4 ms in the key-value engine. This is the
+  worst gap left, and it grows with the subject. It needs an index by key, which is a change of stored format.
+- **Blobs take twice as long through the Java client as over HTTP.** They were not profiled. The Java cases run first, on
+  a colder node, and repeated downloads fell from 450 to 160 ms, against 80 over HTTP.
+- **Start-up** is 17 to 20 s for 17 JVMs on 8 cores, and no longer with 3.35M rows than with none.
+  [A class-data archive](node-start-up.md) remains the known gain; it was not tried on the command.
+- **HTTP's rates** include the JDK's client, on the servers' cores. Their shares were not separated.
