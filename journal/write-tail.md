@@ -58,7 +58,7 @@ a virtual machine. G1 then shrank the heap at the next remark, and did it again.
 |---|---|
 | Turn off G1's preventive collections | Kept, but the long pauses stayed |
 | Never shrink; the search engine reuses its buffers | Search's longest pause 25 ms; **500,000/s held for 60 s at 24.1 ms** |
-| The whole heap committed and none touched first, at 580,000/s | Worse: the warehouse paused over 20 ms twelve times in 50 s, copying into fresh pages |
+| The whole heap committed and none touched first, at 580,000/s | Worse: the warehouse paused over 20 ms 13 times in 50 s, copying into fresh pages |
 | Search and append-log nodes start with five sevenths of their heap, others with three | Kept |
 
 ## Zeros
@@ -77,7 +77,7 @@ writing less, and every stored byte is still written to a log, to the engine and
 ## Wrong guesses
 
 - That idle-priority work is free. With builds filling the idle cores, a woken thread waited 450 µs for a core rather than 90,
-  probably because Linux stops searching for an idle core on a nearly full machine.
+  probably because Linux stops searching for an idle core on a nearly full machine. That run also had the older transport.
 - That a batch with no answer means a slow node. A batch holding only refused writes is silent until they are audited, and in a
   storm of refusals two of those in a row made a sparse stream skip its beat: p99 25 ms on the queues against 18 elsewhere.
 
