@@ -9,6 +9,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInitializer;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollChannelOption;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
@@ -34,8 +35,13 @@ final class CallerLink extends FrameLink {
   /** Silent intervals are counted rather than timed, so a paused caller does not blame the node. */
   private static final int MAX_UNANSWERED_PINGS = 2;
 
-  /** Where a link goes, and as whom. */
-  record Target(HostAndPort address, String authorization, @Nullable SslContext tls) {}
+  /**
+   * Where a link goes, and as whom.
+   *
+   * @param resendMs how long TCP may go on resending before the link closes, or 0 for its default
+   */
+  record Target(
+      HostAndPort address, String authorization, @Nullable SslContext tls, int resendMs) {}
 
   private final Target target;
   private final Map<Integer, CallerCall<?, ?>> calls = new ConcurrentHashMap<>();
@@ -134,6 +140,8 @@ final class CallerLink extends FrameLink {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel fresh) {
+                    // Only Linux's own transport has this option; the other ignores it.
+                    fresh.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, target.resendMs);
                     secure(fresh);
                     attach(fresh);
                   }

@@ -38,6 +38,9 @@ public final class Channels {
    */
   static final int CONNECT_TIMEOUT_MS = 3000;
 
+  /** For the same reason. A node's calls are all safe to repeat, which an app's writes are not. */
+  private static final int PEER_RESEND_MS = 3000;
+
   private Channels() {}
 
   /** A channel for an app or an operator. Without {@code caPem} it is plain text. */
@@ -56,7 +59,7 @@ public final class Channels {
     return to.frames() == null
         ? grpc
         : new FrameChannel(
-            grpc, NetworkThread.shared().next(), target(to.frames(), token, caPem, null));
+            grpc, NetworkThread.shared().next(), target(to.frames(), token, caPem, null, 0));
   }
 
   /** From one node to another, over frames if that has the port, on a thread of the caller's. */
@@ -66,13 +69,17 @@ public final class Channels {
     String caPem = tls == null ? null : tls.caPem();
     return to.frames() == null
         ? grpc
-        : new FrameChannel(grpc, thread.loop(), target(to.frames(), from.token(), caPem, tls));
+        : new FrameChannel(
+            grpc, thread.loop(), target(to.frames(), from.token(), caPem, tls, PEER_RESEND_MS));
   }
 
   private static CallerLink.Target target(
-      String address, String token, @Nullable String caPem, @Nullable Tls own) {
+      String address, String token, @Nullable String caPem, @Nullable Tls own, int resendMs) {
     return new CallerLink.Target(
-        HostAndPort.fromString(address), bearer(token), caPem == null ? null : context(caPem, own));
+        HostAndPort.fromString(address),
+        bearer(token),
+        caPem == null ? null : context(caPem, own),
+        resendMs);
   }
 
   private static SslContext context(String caPem, @Nullable Tls own) {
