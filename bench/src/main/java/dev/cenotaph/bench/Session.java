@@ -165,10 +165,10 @@ final class Session {
     }
   }
 
-  private void keepPurging(int everyS) throws IOException, InterruptedException {
+  private void keepPurging(int everyS) throws InterruptedException {
     for (int atS = 1; atS < run.workload.durationS(); atS += everyS) {
       run.clock.sleepUntil(run.clock.atUs(atS));
-      operator.purge();
+      run.tasks.await(run.tasks.insist("purge", () -> run.tasks.attempt(operator::purge)));
     }
   }
 
