@@ -3,8 +3,9 @@ set terminal svg size 720,400 font "sans-serif,13" background "white"
 set xlabel "Thousands of synced writes a second"
 set ylabel "Write latency, ms"
 set xrange [0:*]
-set yrange [0:*]
-set offsets 0, 30, 3, 0
+set offsets 0, 50, 0, 0
+set yrange [5:2000]
+set logscale y
 set grid
 set key top left reverse Left
 plot ARG1 skip 1 using ($1 / 1000):3 with points pointtype 7 title "p99 of the slowest store", \

@@ -13,5 +13,5 @@ in three runs of that commit, with no violation:
 | 83,700, 52,400 and 55,000 | 252, 368 and 359 | 38 to 41 s | 241 to 290 ms |
 
 Its load generator fell 40 s behind, so those runs time the generator as much as the servers. That is why the tag is on
-the commit that mended the generator. `baseline-bench` has not yet been timed on an idle machine. On a busy one, the same workload
-reached 197,000 writes/s with a write p99 of 5.0 s and a complete p99 of 29 s.
+the commit that mended the generator. On an idle machine `baseline-bench` took 200,000 writes/s with a write p99 of 1.2, 4.1
+and 21 s in three runs; `docs/performance.md` has them beside today's.
