@@ -58,3 +58,23 @@ read `send_delay_p99_ms` first.
 
 Starvation also changes a schedule. With nodes taking over a minute to start, faults meant for one or two
 of five authority nodes had three down for 43 s, and 979 writes outlasted their 30 s of retries.
+
+## The finished code, on separate machines
+
+The faults were repeated with new seeds and schedules after the frames transport, the relay, packs of blobs and unfilled
+log segments had landed. [The manual](../docs/fault-tests.md#on-separate-machines) has each run.
+
+They found no fault of safety. After a one-way cut of 14 s, a machine's stores were still refusing
+writes 9 s after the heal. Longer cuts had healed sooner, which points to TCP's doubling wait between resends: what counts
+is where in that wait the heal falls. We took no packet trace. The next cut came 9 s later, and 3,581 writes outlasted
+their retries. Barrier connections now give up after 3 s of resending. With the same seed and schedule, those stores were
+back within 2 s and no write failed. A schedule with long gaps between its faults would have hidden this.
+
+One check made with `curl` failed as written. It fetched a 20 MB blob about 9 s after its store had come back from a power
+loss, and got 429: half a minute of retried blobs had probably filled the node's 192 MiB of waiting requests. The manual allows
+that answer, but it left the blob uncompared in that run.
+
+A run with purges and a clock set back an hour failed with 390 `purged_before_verified`. The earlier run with stepped
+clocks had passed, so it takes a purge that ends while the clock is behind. Each time is the node's own time of day, and
+the check compares the two. We left the check as it is: a certificate with those times would puzzle an auditor too.
+Stamping a purge no earlier than the confirmations that it covers would mend it.
