@@ -77,4 +77,5 @@ that answer, but it left the blob uncompared in that run.
 A run with purges and a clock set back an hour failed with 390 `purged_before_verified`. The earlier run with stepped
 clocks had passed, so it takes a purge that ends while the clock is behind. Each time is the node's own time of day, and
 the check compares the two. We left the check as it is: a certificate with those times would puzzle an auditor too.
-Stamping a purge no earlier than the confirmations that it covers would mend it.
+So the authority now reports a purge at no earlier a time than the verification. It does so when it is read, which leaves
+the stored time as the node gave it.

@@ -33,7 +33,10 @@ record Holders(Member owner, long position, List<NodeState> nodes, Records recor
         .toList();
   }
 
-  /** 0 until all of them have purged it. */
+  /**
+   * 0 until all of them have purged it. A purge follows the verification, so it is never given an
+   * earlier time, even if a node's clock was set back between the two.
+   */
   long purgedAtMs() {
     long latest = 0;
     for (int node : IntStream.concat(IntStream.of(owner.number()), finders()).toArray()) {
@@ -42,7 +45,10 @@ record Holders(Member owner, long position, List<NodeState> nodes, Records recor
       }
       latest = Math.max(latest, records.custody().purgedAtMs(node, position));
     }
-    return latest;
+    if (nodes.get(owner.number()).progress().contains(position)) {
+      latest = Math.max(latest, records.verification(owner.number(), position).getAtMs());
+    }
+    return lapses().stream().mapToLong(Lapse::getVerifiedAgainAtMs).reduce(latest, Math::max);
   }
 
   private IntStream finders() {

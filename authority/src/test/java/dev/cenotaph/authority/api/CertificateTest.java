@@ -14,6 +14,7 @@ import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Finds;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.PurgeRun;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -122,6 +123,25 @@ class CertificateTest extends ApiTest {
         .containsExactly(
             "Lapse in ledger: a patrol found rows at 1970-01-01T00:00:02Z."
                 + " Zero was verified again: 1970-01-01T00:00:03Z.");
+  }
+
+  @Test
+  void aPurgeUnderAClockSetBackIsNotDatedBeforeTheVerification() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(1);
+    PurgeRun run = PurgeRun.newBuilder().setPositions(Positions.range(1, 1).toMessage()).build();
+    Receipt receipt =
+        Receipt.newBuilder()
+            .setFrom(Incarnation.newBuilder().setNode("ledger-0").setNumber(1))
+            .setSequence(2)
+            .addObservations(Observation.newBuilder().setAtMs(400).setPurged(run))
+            .build();
+    api.authority.participants().confirm(receipt).join();
+
+    assertThat(certificate(FIRST).at("/stores/ledger/purged_at").asText())
+        .isEqualTo("1970-01-01T00:00:01Z");
+    assertThat(api.get("/v1/erasures/1").json().at("/stores/ledger/purged_at").asText())
+        .isEqualTo("1970-01-01T00:00:01Z");
   }
 
   @Test
