@@ -37,7 +37,7 @@ public final class CenotaphClient implements AutoCloseable {
   }
 
   public CenotaphClient(ClusterFile cluster, String token, ClientOptions options) {
-    this(cluster.map(), node -> Channels.client(node, token, cluster.caPem()), options);
+    this(cluster.map(), Channels.clients(token, cluster.caPem()), options);
   }
 
   /** A client whose channels come from {@code dial}, given a node. It closes them. */

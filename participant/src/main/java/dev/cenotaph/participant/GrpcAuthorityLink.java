@@ -1,6 +1,7 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
     authorityNodes = config.cluster().authority().size();
+    Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
     members =
         Stream.concat(
                 config.cluster().authority().stream(),
@@ -50,7 +53,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
             .map(
                 node ->
                     new Member(
-                        Channels.peer(config, node, thread),
+                        dial.apply(node),
                         meters.timer("cenotaph.barrier.round.trip", "member", node.name())))
             .toList();
   }

@@ -53,7 +53,7 @@ public final class Clients implements Writer.Sink, AutoCloseable {
    */
   private static Function<NodeSpec, ManagedChannel> dialler(ClusterFile cluster, Slice slice) {
     Function<NodeSpec, ManagedChannel> dial =
-        node -> Channels.client(node, cluster.tokens().writer(), cluster.caPem());
+        Channels.clients(cluster.tokens().writer(), cluster.caPem());
     Supplier<ManagedChannel> unused = Suppliers.memoize(() -> dial.apply(cluster.nodes().get(0)));
     return node -> {
       String store = node.store();

@@ -1,7 +1,5 @@
 package dev.cenotaph.protocol.rpc;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -11,16 +9,14 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
-import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,101 +41,70 @@ public final class Channels {
 
   /** A channel for an app or an operator. Without {@code caPem} it is plain text. */
   public static ManagedChannel client(String address, String token, @Nullable String caPem) {
-    return open(address, token, caPem, null).build();
+    return Caller.app(token, caPem).grpc(address).build();
+  }
+
+  /** Opens an app's channels to any nodes, over frames to those that have that port. */
+  public static Function<NodeSpec, ManagedChannel> clients(String token, @Nullable String caPem) {
+    Caller app = Caller.app(token, caPem);
+    return to -> app.framed(app.grpc(to.rpc()).build(), to, () -> NetworkThread.shared().next());
   }
 
   /** A channel from one node to another, with mutual TLS if the cluster has TLS. */
   public static ManagedChannel peer(NodeConfig from, String address) {
-    return open(from, address).build();
+    return Caller.node(from).grpc(address).build();
   }
 
-  /** Like {@link #client(String, String, String)}, but over frames if the node has that port. */
-  public static ManagedChannel client(NodeSpec to, String token, @Nullable String caPem) {
-    ManagedChannel grpc = client(to.rpc(), token, caPem);
-    return to.frames() == null
-        ? grpc
-        : new FrameChannel(
-            grpc, NetworkThread.shared().next(), target(to.frames(), token, caPem, null, 0));
+  /** Opens a node's channels to others, over frames where it can, on a thread of the caller's. */
+  public static Function<NodeSpec, ManagedChannel> peers(NodeConfig from, NetworkThread thread) {
+    Caller node = Caller.node(from);
+    return to -> node.framed(thread.carry(node.grpc(to.rpc())).build(), to, thread::loop);
   }
 
-  /** From one node to another, over frames if that has the port, on a thread of the caller's. */
-  public static ManagedChannel peer(NodeConfig from, NodeSpec to, NetworkThread thread) {
-    ManagedChannel grpc = thread.carry(open(from, to.rpc())).build();
-    Tls tls = from.tls();
-    String caPem = tls == null ? null : tls.caPem();
-    return to.frames() == null
-        ? grpc
-        : new FrameChannel(
-            grpc, thread.loop(), target(to.frames(), from.token(), caPem, tls, PEER_RESEND_MS));
-  }
-
-  private static CallerLink.Target target(
-      String address, String token, @Nullable String caPem, @Nullable Tls own, int resendMs) {
-    return new CallerLink.Target(
-        HostAndPort.fromString(address),
-        bearer(token),
-        caPem == null ? null : context(caPem, own),
-        resendMs);
-  }
-
-  private static SslContext context(String caPem, @Nullable Tls own) {
-    SslContextBuilder tls =
-        SslContextBuilder.forClient()
-            .trustManager(pem(caPem))
-            .endpointIdentificationAlgorithm("HTTPS");
-    if (own != null) {
-      tls.keyManager(pem(own.certificatePem()), pem(own.keyPem()));
+  private record Caller(String token, @Nullable TlsContexts tls, int resendMs) {
+    static Caller app(String token, @Nullable String caPem) {
+      return new Caller(token, caPem == null ? null : TlsContexts.ofApp(caPem), 0);
     }
-    try {
-      return tls.build();
-    } catch (IOException e) {
-      throw new IllegalArgumentException("Cannot read the TLS material", e);
+
+    static Caller node(NodeConfig self) {
+      Tls own = self.tls();
+      return new Caller(self.token(), own == null ? null : TlsContexts.ofPeer(own), PEER_RESEND_MS);
     }
-  }
 
-  private static String bearer(String token) {
-    return "Bearer " + token;
-  }
-
-  private static NettyChannelBuilder open(NodeConfig from, String address) {
-    Tls tls = from.tls();
-    return open(address, from.token(), tls == null ? null : tls.caPem(), tls);
-  }
-
-  private static NettyChannelBuilder open(
-      String address, String token, @Nullable String caPem, @Nullable Tls own) {
-    HostAndPort target = HostAndPort.fromString(address);
-    Metadata headers = new Metadata();
-    headers.put(Callers.AUTHORIZATION, bearer(token));
-    return NettyChannelBuilder.forAddress(
-            target.getHost(), target.getPort(), credentials(caPem, own))
-        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-        .directExecutor()
-        .disableRetry()
-        .proxyDetector(any -> null)
-        .flowControlWindow(WINDOW_BYTES)
-        .maxInboundMessageSize(Limits.MESSAGE_BYTES)
-        .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS);
-  }
-
-  private static ChannelCredentials credentials(@Nullable String caPem, @Nullable Tls own) {
-    if (caPem == null) {
-      return InsecureChannelCredentials.create();
+    NettyChannelBuilder grpc(String address) {
+      HostAndPort target = HostAndPort.fromString(address);
+      Metadata headers = new Metadata();
+      headers.put(Callers.AUTHORIZATION, bearer());
+      ChannelCredentials credentials =
+          tls == null
+              ? InsecureChannelCredentials.create()
+              : NettySslContextChannelCredentials.create(tls.grpc());
+      return NettyChannelBuilder.forAddress(target.getHost(), target.getPort(), credentials)
+          .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+          .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+          .directExecutor()
+          .disableRetry()
+          .proxyDetector(any -> null)
+          .flowControlWindow(WINDOW_BYTES)
+          .maxInboundMessageSize(Limits.MESSAGE_BYTES)
+          .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS);
     }
-    try {
-      TlsChannelCredentials.Builder tls =
-          TlsChannelCredentials.newBuilder().trustManager(pem(caPem));
-      if (own != null) {
-        tls.keyManager(pem(own.certificatePem()), pem(own.keyPem()));
+
+    ManagedChannel framed(ManagedChannel grpc, NodeSpec to, Supplier<EventLoop> loop) {
+      if (to.frames() == null) {
+        return grpc;
       }
-      return tls.build();
-    } catch (IOException e) {
-      throw new IllegalArgumentException("Cannot read the TLS material", e);
+      var target =
+          new CallerLink.Target(
+              HostAndPort.fromString(to.frames()),
+              bearer(),
+              tls == null ? null : tls.frames(),
+              resendMs);
+      return new FrameChannel(grpc, loop.get(), target);
     }
-  }
 
-  static InputStream pem(String text) {
-    return new ByteArrayInputStream(text.getBytes(US_ASCII));
+    private String bearer() {
+      return "Bearer " + token;
+    }
   }
 }

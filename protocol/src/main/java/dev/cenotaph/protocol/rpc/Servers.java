@@ -10,16 +10,12 @@ import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerInterceptors;
-import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextServerCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Serves a node's gRPC and frames ports. Handlers run on network threads, and must not block. */
 public final class Servers {
@@ -31,8 +27,14 @@ public final class Servers {
       throws IOException {
     grants.awaitCurrent();
     InetSocketAddress rpc = local(config, config.self().rpc());
+    Tls own = config.tls();
+    TlsContexts tls = own == null ? null : TlsContexts.ofServer(own);
+    ServerCredentials credentials =
+        tls == null
+            ? InsecureServerCredentials.create()
+            : NettySslContextServerCredentials.create(tls.grpc());
     NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(rpc, credentials(config.tls()))
+        NettyServerBuilder.forAddress(rpc, credentials)
             .directExecutor()
             .flowControlWindow(Channels.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
@@ -50,7 +52,7 @@ public final class Servers {
       return grpc;
     }
     InetSocketAddress frames = local(config, config.self().frames());
-    return listen(new FrameServer(grpc, grants, frames, context(config.tls())), frames);
+    return listen(new FrameServer(grpc, grants, frames, tls == null ? null : tls.frames()), frames);
   }
 
   private static InetSocketAddress local(NodeConfig config, String advertised) {
@@ -65,27 +67,5 @@ public final class Servers {
           "Cannot listen on " + at.getHostString() + ":" + at.getPort() + "; is the port in use?",
           e);
     }
-  }
-
-  private static @Nullable SslContext context(@Nullable Tls tls) throws IOException {
-    return tls == null
-        ? null
-        : SslContextBuilder.forServer(
-                Channels.pem(tls.certificatePem()), Channels.pem(tls.keyPem()))
-            .trustManager(Channels.pem(tls.caPem()))
-            .clientAuth(ClientAuth.OPTIONAL)
-            .build();
-  }
-
-  private static ServerCredentials credentials(@Nullable Tls tls) throws IOException {
-    if (tls == null) {
-      return InsecureServerCredentials.create();
-    }
-    // Apps present no certificate. Callers demands one with a node's token.
-    return TlsServerCredentials.newBuilder()
-        .keyManager(Channels.pem(tls.certificatePem()), Channels.pem(tls.keyPem()))
-        .trustManager(Channels.pem(tls.caPem()))
-        .clientAuth(TlsServerCredentials.ClientAuth.OPTIONAL)
-        .build();
   }
 }

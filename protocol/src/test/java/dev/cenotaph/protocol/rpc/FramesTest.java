@@ -197,7 +197,7 @@ class FramesTest {
   }
 
   private ManagedChannel channel(String token) {
-    channels.add(Channels.client(node(), token, null));
+    channels.add(Channels.clients(token, null).apply(node()));
     return channels.get(channels.size() - 1);
   }
 
