@@ -2,11 +2,10 @@ package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.Barriers;
 import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.rpc.ServedStream;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
-import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,47 +13,32 @@ import org.jspecify.annotations.Nullable;
  * One store node's stream of barriers. While the node is not reading, no further request is taken
  * and only the latest notice is kept. Notices come from another thread than requests.
  */
-final class BarrierStream implements StreamObserver<BarrierRequest> {
+final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
   private final Barriers barriers;
   private final Grant caller;
-  private final ServerCallStreamObserver<BarrierReply> replies;
   private final Runnable stopListening;
   private @Nullable BarrierReply notice;
   private boolean requested;
-  private boolean ended;
 
   BarrierStream(Barriers barriers, Grant caller, ServerCallStreamObserver<BarrierReply> replies) {
+    super(replies);
     this.barriers = barriers;
     this.caller = caller;
-    this.replies = replies;
     replies.disableAutoRequest();
     replies.setOnReadyHandler(this::resume);
-    replies.setOnCancelHandler(this::end);
     stopListening = barriers.listen(caller.name(), this::offer);
   }
 
   @Override
-  public void onNext(BarrierRequest request) {
-    try {
-      ParticipationService.requireSelf(caller, request.getFrom().getNode());
-      // Reading fences can take milliseconds, so it stays outside the lock that notices need.
-      send(barriers.answer(request));
-    } catch (StatusRuntimeException | IllegalArgumentException e) {
-      // The server closes the call, and no notice may follow that.
-      end();
-      throw e;
-    }
+  protected void receive(BarrierRequest request) {
+    ParticipationService.requireSelf(caller, request.getFrom().getNode());
+    // Reading fences can take milliseconds, so it stays outside the lock that notices need.
+    send(barriers.answer(request));
   }
 
   @Override
-  public void onError(Throwable cause) {
-    end();
-  }
-
-  @Override
-  public void onCompleted() {
-    end();
-    replies.onCompleted();
+  protected void onEnd() {
+    stopListening.run();
   }
 
   private synchronized void send(Optional<BarrierReply> answer) {
@@ -69,7 +53,7 @@ final class BarrierStream implements StreamObserver<BarrierRequest> {
   }
 
   private synchronized void resume() {
-    if (ended || !replies.isReady()) {
+    if (!hasRoom()) {
       return;
     }
     if (notice != null) {
@@ -80,10 +64,5 @@ final class BarrierStream implements StreamObserver<BarrierRequest> {
       requested = true;
       replies.request(1);
     }
-  }
-
-  private synchronized void end() {
-    ended = true;
-    stopListening.run();
   }
 }

@@ -3,10 +3,10 @@ package dev.cenotaph.participant.rpc;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.rpc.ServedStream;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,23 +23,17 @@ public final class RelayService extends ParticipationGrpc.ParticipationImplBase 
   @Override
   public StreamObserver<BarrierRequest> barrier(StreamObserver<BarrierReply> replies) {
     Callers.require(Role.NODE);
-    return new Stream((ServerCallStreamObserver<BarrierReply>) replies);
+    return new Stream(replies);
   }
 
-  private final class Stream implements StreamObserver<BarrierRequest> {
-    private final ServerCallStreamObserver<BarrierReply> replies;
-    private boolean ended;
-
-    Stream(ServerCallStreamObserver<BarrierReply> replies) {
-      this.replies = replies;
-      replies.setOnCancelHandler(this::end);
+  private final class Stream extends ServedStream<BarrierRequest, BarrierReply> {
+    Stream(StreamObserver<BarrierReply> replies) {
+      super(replies);
     }
 
     @Override
-    public void onNext(BarrierRequest request) {
+    protected void receive(BarrierRequest request) {
       if (request.getRound() == 0 || request.getPosition() < 0) {
-        // The server closes the call, and no answer may follow that.
-        end();
         throw new IllegalArgumentException("A barrier's round or position is out of range");
       }
       Participant participant = current.get();
@@ -48,26 +42,11 @@ public final class RelayService extends ParticipationGrpc.ParticipationImplBase 
       }
     }
 
-    @Override
-    public void onError(Throwable cause) {
-      end();
-    }
-
-    @Override
-    public void onCompleted() {
-      end();
-      replies.onCompleted();
-    }
-
     /** An answer that would only queue is dropped. */
     private synchronized void send(BarrierReply reply) {
-      if (!ended && replies.isReady()) {
+      if (hasRoom()) {
         replies.onNext(reply);
       }
-    }
-
-    private synchronized void end() {
-      ended = true;
     }
   }
 }
