@@ -150,19 +150,12 @@ public final class JournaledEngine implements Engine, Closeable {
   /** Its removals cannot be redone from the journal, so each is flushed. They are rare. */
   public RowScan rawScan() {
     RowScan scan = rows.rawScan();
-    return new RowScan() {
-      @Override
-      public Stretch scan(String cursor, int limit) throws IOException {
-        return scan.scan(cursor, limit);
-      }
-
-      @Override
-      public long remove(List<Row> found) throws IOException {
-        long removed = scan.remove(found);
-        orHalt("Cannot flush the engine", () -> Io.run(rows::flush));
-        return removed;
-      }
-    };
+    return scan.removingBy(
+        found -> {
+          long removed = scan.remove(found);
+          orHalt("Cannot flush the engine", () -> Io.run(rows::flush));
+          return removed;
+        });
   }
 
   /**

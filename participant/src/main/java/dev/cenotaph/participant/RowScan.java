@@ -49,4 +49,25 @@ public interface RowScan {
    * @return how many were still there
    */
   long remove(List<Row> rows) throws IOException;
+
+  /** Stands in for {@link #remove}. */
+  interface Remover {
+    long remove(List<Row> rows) throws IOException;
+  }
+
+  /** The same scan, for an engine that wraps this one and must do more when rows are removed. */
+  default RowScan removingBy(Remover remover) {
+    RowScan inner = this;
+    return new RowScan() {
+      @Override
+      public Stretch scan(String cursor, int limit) throws IOException {
+        return inner.scan(cursor, limit);
+      }
+
+      @Override
+      public long remove(List<Row> rows) throws IOException {
+        return remover.remove(rows);
+      }
+    };
+  }
 }

@@ -88,17 +88,7 @@ public final class BlobEngine implements RowEngine {
   @Override
   public RowScan rawScan() {
     RowScan scan = index.rawScan();
-    return new RowScan() {
-      @Override
-      public Stretch scan(String cursor, int limit) throws IOException {
-        return scan.scan(cursor, limit);
-      }
-
-      @Override
-      public long remove(List<Row> rows) throws IOException {
-        return shelf.inTurn(() -> scan.remove(rows));
-      }
-    };
+    return scan.removingBy(rows -> shelf.inTurn(() -> scan.remove(rows)));
   }
 
   @Override
