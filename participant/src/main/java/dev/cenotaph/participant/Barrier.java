@@ -11,22 +11,15 @@ import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
-import dev.cenotaph.protocol.v1.Standing;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
  *
- * <p>Barriers go out in numbered rounds. A member has <em>cleared</em> a round once it has answered
- * that round or a later one, and the node holds every fence that the member had then applied. A
- * round has <em>passed</em> once a majority has cleared it. An erasure is acknowledged only when a
- * majority has applied it, and two majorities overlap, so a passed round has brought in every
- * erasure acknowledged before it was sent. Time decides only when and whom to ask.
+ * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. Time
+ * decides only when to ask, and whom ({@link MemberRoute}).
  *
  * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
  * to all if it is slow to pass. Rounds are spaced while several callers share them. A client sends
@@ -35,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@link Relay}'s answer stands for a majority's, and passes a round by itself.
  */
 final class Barrier {
-  private static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
+  static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
   private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
 
   /** A round sent only to a majority is followed by one to all if it has not passed by then. */
@@ -46,17 +39,6 @@ final class Barrier {
 
   /** Callers count as several for this long after a round that served more than one. */
   private static final long CROWD_MEMORY_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** A member with this many rounds unanswered is asked only at the pace of resending. */
-  private static final int WINDOW = 64;
-
-  /** Every member may send a few fences. Only one at a time is asked for many. */
-  private static final int FEW_FENCES = 32;
-
-  private static final int MANY_FENCES = 8192;
-
-  /** Each lost turn doubles the next, or a busy authority would be asked for everything thrice. */
-  private static final long MOST_FETCH_NANOS = 16 * RESEND_NANOS;
 
   /** What a barrier tells its owner. */
   interface Listener {
@@ -75,27 +57,14 @@ final class Barrier {
     void recovered();
   }
 
-  private static final class Member {
-    long cleared;
-    long answered;
-    long askedAt;
-    int unanswered;
-    boolean chosen = true;
-    boolean contradicts;
-    boolean fellShort;
-    long applied;
-
-    /** The oldest answer that named fences which the node still lacks. */
-    @Nullable BarrierReply owed;
-  }
-
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
   private final long intervalNanos;
   private final HeldLease lease;
   private final Listener listener;
-  private final List<Member> members;
+  private final Quorum quorum;
+  private final MemberRoute members;
   private final @Nullable RelayRoute relay;
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
@@ -120,11 +89,6 @@ final class Barrier {
   private boolean lastWasRelayed;
   private long roster;
 
-  private int fetchingFrom = -1;
-  private long fetchingRound;
-  private long fetchingAt;
-  private long fetchPatienceNanos = RESEND_NANOS;
-
   Barrier(
       Loop loop,
       AuthorityLink link,
@@ -138,7 +102,8 @@ final class Barrier {
     this.fences = fences;
     this.listener = listener;
     intervalNanos = interval.toNanos();
-    members = Stream.generate(Member::new).limit(link.members()).toList();
+    quorum = new Quorum(fences, link.members());
+    members = new MemberRoute(link, quorum);
     sentAt = loop.nanos();
     sentToAllAt = sentAt;
     crowdedUntil = sentAt;
@@ -156,7 +121,7 @@ final class Barrier {
   void rejoin(Incarnation from) {
     incarnation = from;
     eraRound = nextRound();
-    members.forEach(member -> member.owed = null);
+    quorum.forgetOwed();
     request();
   }
 
@@ -171,6 +136,10 @@ final class Barrier {
 
   long passed() {
     return passed;
+  }
+
+  Quorum quorum() {
+    return quorum;
   }
 
   /** The newest that any member has sent. An idle node hears of a change within a heartbeat. */
@@ -201,20 +170,6 @@ final class Barrier {
   private void requestOfAll() {
     askAll = true;
     request();
-  }
-
-  /** Whether a majority's last answers showed fences that differ from the node's. */
-  boolean contradicted() {
-    return majority(member -> member.contradicts);
-  }
-
-  /** Whether a majority's last answers fell short of the node's copy, as they may briefly. */
-  boolean ahead() {
-    return majority(member -> member.fellShort);
-  }
-
-  private boolean majority(Predicate<Member> test) {
-    return members.stream().filter(test).count() > members.size() / 2;
   }
 
   private void pump() {
@@ -257,64 +212,25 @@ final class Barrier {
             .setFrom(from)
             .setPosition(fences.position())
             .setDirectivesVersion(directives.getVersion())
-            .setMaxFences(FEW_FENCES);
+            .setMaxFences(MemberRoute.FEW_FENCES);
     lease.sending(draft);
+    BarrierRequest request = draft.build();
     if (relay != null && (lastWasRelayed || relay.wantsProbe())) {
       relay.asking(sent);
-      link.barrier(members.size(), draft.build());
+      link.barrier(link.members(), request);
     }
     if (!lastWasRelayed) {
-      askMembers(draft, toAll);
+      members.ask(request, toAll, sentAt);
     }
     pump();
-  }
-
-  private void askMembers(BarrierRequest.Builder draft, boolean toAll) {
-    BarrierRequest request = draft.build();
-    int source = nextSource();
-    for (int i = 0; i < members.size(); i++) {
-      Member member = members.get(i);
-      if (i == source) {
-        link.barrier(i, draft.setMaxFences(MANY_FENCES).build());
-      } else if ((toAll || member.chosen)
-          && (member.unanswered < WINDOW || sentAt - member.askedAt >= RESEND_NANOS)) {
-        link.barrier(i, request);
-      } else {
-        continue;
-      }
-      member.askedAt = sentAt;
-      member.unanswered++;
-    }
-  }
-
-  /** The member to ask for many fences now, or -1. One that does not answer loses its turn. */
-  private int nextSource() {
-    boolean fetching = fetchingFrom >= 0 && members.get(fetchingFrom).answered < fetchingRound;
-    if (fetching && sentAt - fetchingAt < fetchPatienceNanos) {
-      return -1;
-    }
-    fetchPatienceNanos = Math.min(fetchPatienceNanos * (fetching ? 2 : 1), MOST_FETCH_NANOS);
-    int from = fetching ? fetchingFrom + 1 : Math.max(fetchingFrom, 0);
-    for (int i = 0; i < members.size(); i++) {
-      int candidate = (from + i) % members.size();
-      if (members.get(candidate).applied > fences.position()) {
-        fetchingFrom = candidate;
-        fetchingRound = sent;
-        fetchingAt = sentAt;
-        return candidate;
-      }
-    }
-    fetchPatienceNanos = RESEND_NANOS;
-    return -1;
   }
 
   private void receive(int number, BarrierReply reply) {
     if (incarnation == null) {
       return;
     }
-    long held = fences.position();
     if (reply.getRound() == 0) {
-      if (reply.getApplied() > held) {
+      if (reply.getApplied() > fences.position()) {
         requestOfAll();
       }
       return;
@@ -322,44 +238,39 @@ final class Barrier {
     if (reply.getRound() < eraRound) {
       return;
     }
-    if (number == members.size()) {
+    if (number == link.members()) {
       receiveRelayed(requireNonNull(relay), reply);
       return;
     }
-    if (reply.getStanding() == Standing.RECOVERED) {
-      listener.recovered();
+    switch (reply.getStanding()) {
+      case CURRENT -> receiveCurrent(number, reply);
+      case RECOVERED -> listener.recovered();
+      case SUPERSEDED -> listener.superseded();
+      default -> {}
     }
-    if (reply.getStanding() == Standing.SUPERSEDED) {
-      listener.superseded();
-    }
-    if (reply.getStanding() != Standing.CURRENT) {
-      return;
-    }
-    Member member = members.get(number);
-    member.answered = Math.max(member.answered, reply.getRound());
-    member.unanswered = 0;
-    member.fellShort = reply.getApplied() < held;
+  }
+
+  private void receiveCurrent(int number, BarrierReply reply) {
+    members.answered(number, reply.getRound());
     roster = Math.max(roster, reply.getRoster());
-    member.contradicts = !absorb(reply);
-    if (member.contradicts) {
+    long held = fences.position();
+    boolean agrees = absorb(reply);
+    quorum.count(number, reply, held, agrees);
+    if (!agrees) {
       return;
     }
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
     }
-    member.applied = reply.getApplied();
-    if (reply.getApplied() <= fences.position()) {
-      member.cleared = Math.max(member.cleared, reply.getRound());
-    } else {
-      member.owed = member.owed == null ? reply : member.owed;
+    if (quorum.hasMoreFences(number)) {
       request();
     }
     long before = passed;
-    passed = Math.max(passed, clearedByMajority());
+    passed = Math.max(passed, quorum.clearedByMajority());
     if (passed > before) {
       lease.passed(passed);
       if (before < sentToAll && passed >= sentToAll) {
-        members.forEach(each -> each.chosen = each.cleared >= sentToAll);
+        members.chooseQuickest(sentToAll);
       }
     }
     if (fences.position() > held && lease.lengthMs() > 0) {
@@ -397,19 +308,5 @@ final class Barrier {
     }
     listener.fetched(fresh);
     return true;
-  }
-
-  private long clearedByMajority() {
-    long[] cleared = new long[members.size()];
-    for (int i = 0; i < cleared.length; i++) {
-      Member member = members.get(i);
-      if (member.owed != null && member.owed.getApplied() <= fences.position()) {
-        member.cleared = Math.max(member.cleared, member.owed.getRound());
-        member.owed = null;
-      }
-      cleared[i] = member.cleared;
-    }
-    Arrays.sort(cleared);
-    return cleared[(cleared.length - 1) / 2];
   }
 }

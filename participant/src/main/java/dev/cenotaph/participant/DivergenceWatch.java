@@ -18,18 +18,18 @@ final class DivergenceWatch {
   private final AuthorityLink link;
   private final AuthorityCalls calls;
   private final FenceLog fences;
-  private final Barrier barrier;
+  private final Quorum quorum;
   private long calmAt;
   private boolean asking;
   private boolean diverged;
 
   DivergenceWatch(
-      Loop loop, AuthorityLink link, AuthorityCalls calls, FenceLog fences, Barrier barrier) {
+      Loop loop, AuthorityLink link, AuthorityCalls calls, FenceLog fences, Quorum quorum) {
     this.loop = loop;
     this.link = link;
     this.calls = calls;
     this.fences = fences;
-    this.barrier = barrier;
+    this.quorum = quorum;
     calmAt = loop.nanos();
   }
 
@@ -38,7 +38,7 @@ final class DivergenceWatch {
   }
 
   void tick() {
-    if (asking || !(diverged || barrier.ahead() || barrier.contradicted())) {
+    if (asking || !(diverged || quorum.fallsShort() || quorum.contradicts())) {
       calmAt = loop.nanos();
     } else if (loop.nanos() - calmAt >= SUSPICION_NANOS) {
       asking = true;
@@ -58,6 +58,6 @@ final class DivergenceWatch {
         head.getPosition() < held
             || (head.getPosition() <= fences.position()
                 ? !fences.headAt(head.getPosition()).equals(head)
-                : barrier.contradicted());
+                : quorum.contradicts());
   }
 }

@@ -56,7 +56,7 @@ final class Wiring {
     } else {
       mirror = null;
     }
-    divergence = new DivergenceWatch(loop, link, calls, fences, barrier);
+    divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum());
     Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
