@@ -40,7 +40,7 @@ final class Cluster implements AutoCloseable {
 
   // Below the range that the system hands to outgoing connections, which could take the port of a
   // member while it is down.
-  private static final int FIRST_PORT = 21_000;
+  private static final int FIRST_PORT = Integer.getInteger("authority.firstPort", 21_000);
   private static final int PORTS = 500;
 
   private record Node(Replication replication, Server rpc, ListMachine fence, ListMachine audit) {}
