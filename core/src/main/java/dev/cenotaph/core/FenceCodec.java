@@ -6,7 +6,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
-import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -22,9 +21,16 @@ final class FenceCodec {
   private static final int UUID_LENGTH = 36;
   private static final int HALF_UUID_LENGTH = 18;
 
+  private static final String HEX = "0123456789abcdef";
+
+  /** Where each of a UUID's 16 bytes begins in its text. */
+  private static final int[] PLACES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+
+  private static final byte[] HEX_BYTES = HEX.getBytes(ISO_8859_1);
+  private static final byte[] DASHES = "-".repeat(UUID_LENGTH).getBytes(ISO_8859_1);
+
   /** Each byte's value as a lower-case hex digit, or -1. Comparisons would be mispredicted. */
-  private static final int[] DIGITS =
-      IntStream.range(0, 256).map("0123456789abcdef"::indexOf).toArray();
+  private static final int[] DIGITS = IntStream.range(0, 256).map(HEX::indexOf).toArray();
 
   private FenceCodec() {}
 
@@ -43,15 +49,23 @@ final class FenceCodec {
   }
 
   /** Reads a record up to its generation. */
-  static String readId(CodedInputStream in) throws IOException {
+  static byte[] readId(CodedInputStream in) throws IOException {
     int length = in.readRawByte() & 0xff;
-    return length == 0
-        ? new UUID(in.readFixed64(), in.readFixed64()).toString()
-        : new String(in.readRawBytes(length), ISO_8859_1);
+    if (length > 0) {
+      return in.readRawBytes(length);
+    }
+    byte[] id = DASHES.clone();
+    spell(in.readFixed64(), id, 0);
+    spell(in.readFixed64(), id, Long.BYTES);
+    return id;
   }
 
   static Fence read(CodedInputStream in) throws IOException {
-    Fence fence = Fence.newBuilder().setSubject(readId(in)).setGeneration(in.readUInt64()).build();
+    Fence fence =
+        Fence.newBuilder()
+            .setSubject(new String(readId(in), ISO_8859_1))
+            .setGeneration(in.readUInt64())
+            .build();
     in.readFixed32();
     return fence;
   }
@@ -72,6 +86,15 @@ final class FenceCodec {
       others += DIGITS[character & 0xff] >>> 31;
     }
     return others == 4 && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-';
+  }
+
+  private static void spell(long half, byte[] id, int firstByte) {
+    for (int i = 0; i < Long.BYTES; i++) {
+      int bits = (int) (half >>> (Long.SIZE - Byte.SIZE * (i + 1)));
+      int at = PLACES[firstByte + i];
+      id[at] = HEX_BYTES[(bits >> 4) & 15];
+      id[at + 1] = HEX_BYTES[bits & 15];
+    }
   }
 
   private static long halfOfUuid(byte[] id, int from) {

@@ -37,18 +37,17 @@ public final class FenceLog implements AutoCloseable {
 
   /** Opens the log, without any tail that a crash left torn. */
   public FenceLog(Disk disk, String clusterId) {
-    this(disk, clusterId, Long.MAX_VALUE);
-  }
-
-  /** Opens the log and cuts it back to at most {@code limit} entries. */
-  public FenceLog(Disk disk, String clusterId, long limit) {
     this.disk = disk;
     origin = Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asBytes();
-    List<FenceIndex.Stretch> stretches = new ArrayList<>();
-    while (segments.isEmpty() || last().count() == FenceSegment.CAPACITY) {
-      loadSegments(limit, stretches);
+    List<Disk.File> files = openFiles();
+    index = new FenceIndex((files.size() - 1L) * FenceSegment.CAPACITY);
+    while (!ended()) {
+      loadNextFew(files);
     }
-    index = new FenceIndex(stretches);
+    for (int beyond = files.size() - 1; beyond >= segments.size(); beyond--) {
+      files.get(beyond).close();
+      disk.delete(fileName(beyond));
+    }
     noReopeningAfter = indexed;
     head = head(indexed, last().hash());
   }
@@ -138,7 +137,7 @@ public final class FenceLog implements AutoCloseable {
 
   private void append(FenceBatch batch) {
     List<Fence> fences = batch.fences;
-    checkState(indexed + fences.size() <= FenceIndex.MAX_POSITION, "The fence log is full");
+    checkState(indexed + fences.size() <= FenceTable.MAX_POSITION, "The fence log is full");
     for (int done = 0; done < fences.size(); ) {
       int count = Math.min(fences.size() - done, FenceSegment.CAPACITY - last().count());
       last().append(batch, done, done + count);
@@ -149,6 +148,7 @@ public final class FenceLog implements AutoCloseable {
         addToIndex(fences.get(i), batch.idHashes[i]);
       }
       if (last().count() == FenceSegment.CAPACITY) {
+        last().seal(disk, fileName(segments.size() - 1));
         segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
       }
       done += count;
@@ -174,7 +174,7 @@ public final class FenceLog implements AutoCloseable {
     syncedSegments = count - 1;
   }
 
-  /** The log's file names, in order. All but the last will never change again. */
+  /** The segments' file names, in order. No file in the folder but the last will change again. */
   public List<String> fileNames() {
     return IntStream.range(0, segments.size()).mapToObj(FenceLog::fileName).toList();
   }
@@ -182,30 +182,39 @@ public final class FenceLog implements AutoCloseable {
   @Override
   public void close() {
     segments.forEach(segment -> segment.file().close());
+    index.close();
   }
 
   private record Loaded(FenceSegment segment, FenceIndex.Stretch entries) {}
 
-  /** Loads the next few files side by side, and deletes any that follow the log's end. */
-  private void loadSegments(long limit, List<FenceIndex.Stretch> stretches) {
-    int first = segments.size();
+  /** Opens the segments' files up to the first that is too short to be full. */
+  private List<Disk.File> openFiles() {
     List<Disk.File> files = new ArrayList<>();
     do {
-      files.add(disk.open(fileName(first + files.size())));
-    } while (files.size() < LOAD_AT_ONCE
-        && files.get(files.size() - 1).size() > FenceSegment.CAPACITY);
+      files.add(disk.open(fileName(files.size())));
+    } while (files.get(files.size() - 1).size() > FenceSegment.CAPACITY);
+    return files;
+  }
+
+  private boolean ended() {
+    return !segments.isEmpty() && last().count() < FenceSegment.CAPACITY;
+  }
+
+  /** Loads the next few files side by side, and then takes them for as long as the chain holds. */
+  private void loadNextFew(List<Disk.File> files) {
+    int first = segments.size();
+    int end = Math.min(files.size(), first + LOAD_AT_ONCE);
+    List<FenceSeal> seals = IntStream.range(first, end).mapToObj(n -> sealOf(files, n)).toList();
     List<Loaded> loaded =
-        IntStream.range(0, files.size())
+        IntStream.range(first, end)
             .parallel()
-            .mapToObj(i -> load(files.get(i), (long) (first + i) * FenceSegment.CAPACITY, limit))
+            .mapToObj(n -> load(files.get(n), seals.get(n - first), n))
             .toList();
-    for (int i = 0; i < loaded.size(); i++) {
+    List<FenceIndex.Stretch> stretches = new ArrayList<>();
+    for (int i = 0; i < loaded.size() && !ended(); i++) {
       FenceSegment segment = loaded.get(i).segment;
       byte[] hash = segments.isEmpty() ? origin : last().hash();
-      if (i > 0 && last().count() < FenceSegment.CAPACITY) {
-        segment.file().close();
-        disk.delete(fileName(first + i));
-      } else if (segment.follows(hash)) {
+      if (segment.follows(hash)) {
         segment.cutTail();
         segments.add(segment);
         stretches.add(loaded.get(i).entries);
@@ -213,14 +222,25 @@ public final class FenceLog implements AutoCloseable {
       } else {
         segments.add(new FenceSegment(segment.file(), hash));
       }
+      if (!ended()) {
+        segment.seal(disk, fileName(first + i));
+      }
     }
+    index.load(stretches);
   }
 
-  private static Loaded load(Disk.File file, long before, long limit) {
+  private static Loaded load(Disk.File file, FenceSeal seal, int number) {
     LongStream.Builder hashes = LongStream.builder();
-    FenceSegment segment =
-        new FenceSegment(file, limit - before, id -> hashes.add(FenceIndex.hash(id)));
-    return new Loaded(segment, new FenceIndex.Stretch(hashes.build().toArray(), before + 1));
+    FenceSegment segment = new FenceSegment(file, seal, id -> hashes.add(FenceIndex.hash(id)));
+    long first = (long) number * FenceSegment.CAPACITY + 1;
+    return new Loaded(segment, new FenceIndex.Stretch(hashes.build().toArray(), first));
+  }
+
+  /** A segment is sealed before the next is begun, and looking for a seal would create its file. */
+  private FenceSeal sealOf(List<Disk.File> files, int number) {
+    return number + 1 < files.size() && files.get(number + 1).size() > 0
+        ? FenceSeal.read(disk, fileName(number))
+        : FenceSeal.NONE;
   }
 
   private FenceSegment last() {

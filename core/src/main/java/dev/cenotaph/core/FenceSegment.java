@@ -1,6 +1,5 @@
 package dev.cenotaph.core;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
@@ -15,11 +14,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * One file of the fence log. It remembers the offset and hash at the start of every block of 64
- * entries, so that any entry or hash costs one short read. One thread appends; any may read what
- * has been appended.
+ * entries, so that any entry or hash costs one short read. Once full, it keeps only the hashes of
+ * its {@link FenceSeal}. One thread appends; any may read what has been appended.
  */
 final class FenceSegment {
   static final int CAPACITY = 1 << 18;
@@ -34,13 +35,18 @@ final class FenceSegment {
   private final Disk.File file;
   private final byte[] hashBefore;
 
-  /** Grown by copying, so that a short log costs little. */
-  private volatile Block[] blocks = new Block[1];
+  /** Of every byte that was loaded or appended, so that a seal never vouches for later damage. */
+  private final CRC32C checksum = new CRC32C();
 
+  /** Grown by copying, so that a short log costs little. */
+  private volatile int[] offsets = new int[1];
+
+  private volatile Links links = new Links(BLOCK, new byte[1][]);
   private volatile Tail tail;
 
+  /** The chain's hash before every {@code stride} entries. */
   @SuppressWarnings("ArrayRecordComponent") // A hash is never compared or changed through these.
-  private record Block(int offset, byte[] hashBefore) {}
+  private record Links(int stride, byte[][] hashes) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Tail(int count, int bytes, byte[] hash) {}
@@ -51,14 +57,14 @@ final class FenceSegment {
     this.hashBefore = hashBefore;
     tail = new Tail(0, HEADER_BYTES, hashBefore);
     file.truncate(0);
-    file.append(Bytes.concat(FORMAT, hashBefore));
+    write(Bytes.concat(FORMAT, hashBefore));
   }
 
   /**
-   * Loads up to {@code limit} entries that continue the chain from the hash in the file's header.
-   * It changes nothing, so segments can be loaded side by side and their links checked afterwards.
+   * Loads the entries that continue the chain from the hash in the file's header. It changes
+   * nothing, so segments can be loaded side by side and their links checked afterwards.
    */
-  FenceSegment(Disk.File file, long limit, Consumer<byte[]> loadedIds) {
+  FenceSegment(Disk.File file, FenceSeal seal, Consumer<byte[]> loadedIds) {
     this.file = file;
     byte[] bytes = file.read(0, (int) file.size());
     boolean whole = bytes.length >= HEADER_BYTES;
@@ -72,7 +78,13 @@ final class FenceSegment {
     hashBefore = whole ? Arrays.copyOfRange(bytes, FORMAT.length, HEADER_BYTES) : new byte[0];
     tail = new Tail(0, HEADER_BYTES, hashBefore);
     if (whole) {
-      Io.run(() -> load(bytes, Math.min(limit, CAPACITY), loadedIds));
+      checksum.update(bytes);
+      List<byte[]> sealed = seal.linksFor(checksum);
+      if (sealed.isEmpty()) {
+        Io.run(() -> loadAndCheck(bytes, loadedIds));
+      } else {
+        Io.run(() -> loadSealed(bytes, sealed, loadedIds));
+      }
     }
   }
 
@@ -83,6 +95,19 @@ final class FenceSegment {
   /** Drops whatever follows the entries that were loaded. */
   void cutTail() {
     file.truncate(tail.bytes);
+  }
+
+  /** Seals a full segment, unless it was loaded with a seal that fits. */
+  void seal(Disk disk, String name) {
+    if (links.stride == BLOCK) {
+      int stride = FenceSeal.ENTRIES_PER_LINK;
+      List<byte[]> sealed =
+          IntStream.rangeClosed(1, CAPACITY / stride)
+              .mapToObj(i -> i * stride == CAPACITY ? hash() : links.hashes[i * stride / BLOCK])
+              .toList();
+      FenceSeal.write(disk, name, sealed, checksum);
+      keepOnly(sealed);
+    }
   }
 
   int count() {
@@ -114,7 +139,7 @@ final class FenceSegment {
             FenceCodec.write(batch.ids[i], batch.fences.get(i).getGeneration(), check, out);
           }
         });
-    file.append(Arrays.copyOf(buffer, out.getTotalBytesWritten()));
+    write(Arrays.copyOf(buffer, out.getTotalBytesWritten()));
     tail = new Tail(count + to - from, start.bytes + out.getTotalBytesWritten(), batch.links[to]);
   }
 
@@ -122,8 +147,8 @@ final class FenceSegment {
   List<Fence> read(int first, int count) {
     Tail end = tail;
     int nextBlock = (first + count - 1) / BLOCK + 1;
-    int from = blocks[first / BLOCK].offset;
-    int to = nextBlock * BLOCK < end.count ? blocks[nextBlock].offset : end.bytes;
+    int from = offsets[first / BLOCK];
+    int to = nextBlock * BLOCK < end.count ? offsets[nextBlock] : end.bytes;
     CodedInputStream in = CodedInputStream.newInstance(file.read(from, to - from));
     List<Fence> fences = new ArrayList<>(count);
     Io.run(
@@ -140,23 +165,52 @@ final class FenceSegment {
 
   /** The chain's hash through the entry at {@code index}. */
   byte[] hashThrough(int index) {
-    return new FenceBatch(
-            blocks[index / BLOCK].hashBefore, read(index - index % BLOCK, index % BLOCK + 1))
-        .end();
+    Links kept = links;
+    int after = index % kept.stride;
+    return new FenceBatch(kept.hashes[index / kept.stride], read(index - after, after + 1)).end();
   }
 
-  private void load(byte[] bytes, long limit, Consumer<byte[]> loadedIds) throws IOException {
+  private void write(byte[] bytes) {
+    file.append(bytes);
+    checksum.update(bytes);
+  }
+
+  private void loadSealed(byte[] bytes, List<byte[]> sealed, Consumer<byte[]> loadedIds)
+      throws IOException {
+    CodedInputStream in = CodedInputStream.newInstance(bytes);
+    in.skipRawBytes(HEADER_BYTES);
+    int[] starts = new int[CAPACITY / BLOCK];
+    for (int i = 0; i < CAPACITY; i++) {
+      if (i % BLOCK == 0) {
+        starts[i / BLOCK] = in.getTotalBytesRead();
+      }
+      loadedIds.accept(FenceCodec.readId(in));
+      in.readUInt64();
+      in.readFixed32();
+    }
+    offsets = starts;
+    keepOnly(sealed);
+    tail = new Tail(CAPACITY, in.getTotalBytesRead(), sealed.get(sealed.size() - 1));
+  }
+
+  private void keepOnly(List<byte[]> sealed) {
+    byte[][] hashes = new byte[sealed.size()][];
+    Arrays.setAll(hashes, i -> i == 0 ? hashBefore : sealed.get(i - 1));
+    links = new Links(FenceSeal.ENTRIES_PER_LINK, hashes);
+  }
+
+  private void loadAndCheck(byte[] bytes, Consumer<byte[]> loadedIds) throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     in.skipRawBytes(HEADER_BYTES);
     FenceChain chain = new FenceChain(hashBefore);
     int count = 0;
     int end = HEADER_BYTES;
     try {
-      while (count < limit && !in.isAtEnd()) {
+      while (count < CAPACITY && !in.isAtEnd()) {
         if (count % BLOCK == 0) {
           beginBlock(count, end, chain.hash());
         }
-        byte[] id = FenceCodec.readId(in).getBytes(ISO_8859_1);
+        byte[] id = FenceCodec.readId(in);
         if (chain.add(id, in.readUInt64()) != in.readFixed32()) {
           break;
         }
@@ -167,6 +221,8 @@ final class FenceSegment {
     } catch (InvalidProtocolBufferException torn) {
       // A crash cut the last record short.
     }
+    checksum.reset();
+    checksum.update(bytes, 0, end);
     // The chain may have taken in a torn record, so its hash is worked out again from the file.
     tail = new Tail(count, end, hashBefore);
     tail = count == 0 ? tail : new Tail(count, end, hashThrough(count - 1));
@@ -174,9 +230,13 @@ final class FenceSegment {
 
   private void beginBlock(int index, int offset, byte[] hashBefore) {
     int block = index / BLOCK;
-    Block[] grown = block < blocks.length ? blocks : Arrays.copyOf(blocks, 2 * block);
-    grown[block] = new Block(offset, hashBefore);
-    blocks = grown;
+    if (block == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * block);
+      links = new Links(BLOCK, Arrays.copyOf(links.hashes, 2 * block));
+    }
+    // Readers learn of the block through the tail, which is written afterwards.
+    offsets[block] = offset;
+    links.hashes[block] = hashBefore;
   }
 
   private static boolean startsWith(byte[] bytes, byte[] prefix) {

@@ -15,6 +15,9 @@ import java.nio.file.Path;
 public final class FolderDisk implements Disk {
   private final Path folder;
 
+  /** Whether the folder has been synced, with any names that an earlier process left unsynced. */
+  private volatile boolean synced;
+
   public FolderDisk(Path folder) {
     this.folder = folder;
     Io.run(() -> DurableFiles.createFolder(folder));
@@ -25,7 +28,10 @@ public final class FolderDisk implements Disk {
     return Io.call(
         () -> {
           FileChannel channel = FileChannel.open(folder.resolve(name), CREATE, READ, WRITE);
-          DurableFiles.sync(folder);
+          if (!synced || channel.size() == 0) {
+            DurableFiles.sync(folder);
+            synced = true;
+          }
           return new ChannelFile(channel, channel.size());
         });
   }

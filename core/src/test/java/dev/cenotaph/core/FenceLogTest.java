@@ -2,15 +2,19 @@ package dev.cenotaph.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,10 +79,36 @@ class FenceLogTest {
       assertThat(IntStream.range(0, 2 * count).filter(i -> log.generation(id(i)) == 2).toArray())
           .isEqualTo(IntStream.range(0, count).toArray());
     }
-    try (FenceLog log = new FenceLog(new FolderDisk(folder), "cluster", 100)) {
-      assertThat(log.head()).isEqualTo(early);
-      assertThat(log.generation(id(100))).isEqualTo(1);
+  }
+
+  @Test
+  void readersMissNoTombstoneWhileTheTablesGrowAndLeaveTheHeap() {
+    try (FenceLog log = open()) {
+      log.append(List.of(fence(id(0), 2)));
+      CompletableFuture<?> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int i = 1; i < 800_000; i += 1000) {
+                  log.append(IntStream.range(i, i + 1000).mapToObj(n -> fence(id(n), 2)).toList());
+                }
+              });
+      SplittableRandom random = new SplittableRandom(1);
+      while (!writer.isDone()) {
+        int erased = random.nextInt((int) log.position());
+        assertThat(log.generation(id(erased))).isEqualTo(2);
+        assertThat(log.generation(id(-1 - erased))).isEqualTo(1);
+      }
+      writer.join();
     }
+  }
+
+  @Test
+  void aClosedLogNeverCallsASubjectLive() {
+    FenceLog log = open();
+    log.append(List.of(fence("ann", 2)));
+    log.close();
+    assertThatThrownBy(() -> log.generation("ann")).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> log.generation("bo")).isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
@@ -128,11 +158,11 @@ class FenceLogTest {
     return new FenceLog(new FolderDisk(folder), "cluster");
   }
 
-  private static String id(int i) {
+  static String id(int i) {
     return new UUID(i * 0x9e3779b97f4a7c15L, i).toString();
   }
 
-  private static Fence fence(String subject, long generation) {
+  static Fence fence(String subject, long generation) {
     return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
   }
 }

@@ -1,0 +1,124 @@
+package dev.cenotaph.core;
+
+import static dev.cenotaph.core.FenceLogTest.fence;
+import static dev.cenotaph.core.FenceLogTest.id;
+import static dev.cenotaph.core.FenceSegment.CAPACITY;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FenceSealTest {
+  private static final int COUNT = CAPACITY + 10;
+  private static final int[] STOPS = {1, 1023, 1024, 1025, CAPACITY - 1, CAPACITY, COUNT};
+
+  @TempDir Path folder;
+  private Path seal;
+  private List<LogHead> heads;
+
+  @BeforeEach
+  void fillASegment() {
+    seal = folder.resolve("fences-0.seal");
+    heads = fill(folder, 0);
+  }
+
+  @Test
+  void aSealThatFitsIsUsedAndLeftAlone() throws IOException {
+    Path link = Files.createLink(folder.resolve("link"), seal);
+    assertWhole();
+    assertThat(Files.isSameFile(link, seal)).isTrue();
+  }
+
+  @Test
+  void aMissingTornOrChangedSealIsMadeAgain() throws IOException {
+    byte[] good = Files.readAllBytes(seal);
+    Files.delete(seal);
+    assertWhole();
+    assertThat(seal).hasBinaryContent(good);
+    for (byte[] bad :
+        List.of(
+            Arrays.copyOf(good, 100),
+            new byte[good.length],
+            flipped(good, "cenotaph fence seal ".length()),
+            flipped(good, 30),
+            flipped(good, good.length - 5))) {
+      Files.write(seal, bad);
+      assertWhole();
+      assertThat(seal).hasBinaryContent(good);
+    }
+  }
+
+  @Test
+  void anotherLogsSealIsReplacedWithoutChangingASnapshotThatSharesIt() throws IOException {
+    Path other = folder.resolve("other");
+    fill(other, COUNT);
+    Files.copy(other.resolve("fences-0.seal"), seal, REPLACE_EXISTING);
+    Path link = Files.createLink(folder.resolve("link"), seal);
+    assertWhole();
+    assertThat(link).hasSameBinaryContentAs(other.resolve("fences-0.seal"));
+  }
+
+  @Test
+  void aSealDoesNotHideDamageToItsSegment() throws IOException {
+    Path segment = folder.resolve("fences-0");
+    byte[] good = Files.readAllBytes(segment);
+    Files.write(segment, flipped(good, good.length - 10));
+    try (FenceLog log = open(folder)) {
+      assertThat(log.head()).isEqualTo(heads.get(4));
+      assertThat(folder.resolve("fences-1")).doesNotExist();
+      log.append(fences(CAPACITY - 1, COUNT));
+    }
+    aSealThatFitsIsUsedAndLeftAlone();
+  }
+
+  private void assertWhole() {
+    try (FenceLog log = open(folder)) {
+      assertThat(IntStream.of(STOPS).mapToObj(log::headAt)).isEqualTo(heads);
+      assertThat(log.read(1, COUNT)).isEqualTo(fences(0, COUNT));
+      for (int i = 0; i < 2 * COUNT; i += 97) {
+        assertThat(log.generation(subject(i))).isEqualTo(i < COUNT ? 2 : 1);
+      }
+    }
+  }
+
+  /** Returns the head as it was at each stop. */
+  private static List<LogHead> fill(Path folder, int firstId) {
+    List<LogHead> heads = new ArrayList<>();
+    try (FenceLog log = open(folder)) {
+      for (int stop : STOPS) {
+        log.append(fences(firstId + (int) log.position(), firstId + stop));
+        heads.add(log.head());
+      }
+    }
+    return heads;
+  }
+
+  private static FenceLog open(Path folder) {
+    return new FenceLog(new FolderDisk(folder), "cluster");
+  }
+
+  private static List<Fence> fences(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> fence(subject(i), 2)).toList();
+  }
+
+  private static String subject(int i) {
+    return i % 3 == 1 ? "cus-" + i : id(i);
+  }
+
+  private static byte[] flipped(byte[] bytes, int at) {
+    byte[] copy = bytes.clone();
+    copy[at] ^= 1;
+    return copy;
+  }
+}
