@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
 public final class Jvm {
   private static final String OPTIONS_VARIABLE = "CENOTAPH_NODE_OPTS";
 
-  // With the engines' native memory and the JVM's own, these keep a process under 3 GiB.
+  /** With native memory and the index of 40M tombstones, this keeps a process under 3 GiB. */
   private static final long MAX_HEAP_MIB = 1792;
-  private static final long MAX_DIRECT_MIB = 512;
+
   private static final long MIN_HEAP_MIB = 256;
 
   /** The JVM and Netty size their thread pools by the cores that they see. */
@@ -88,7 +88,8 @@ public final class Jvm {
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",
                 "-Xmx" + heapMib + "m",
-                "-XX:MaxDirectMemorySize=" + MAX_DIRECT_MIB + "m",
+                // The fence index is in direct buffers, and grows for as long as the cluster lives.
+                "-XX:MaxDirectMemorySize=" + memoryMib + "m",
                 "-XX:ActiveProcessorCount=" + seen,
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + networkThreads,
                 "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads,
