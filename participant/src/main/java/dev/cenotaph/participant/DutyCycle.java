@@ -3,18 +3,24 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Lets one piece of work run for a share of the time. Waiting for a busy disk or processor counts
- * as work, so it backs off as the node gets busier.
+ * as work, so it backs off as the node gets busier. Writing to the page cache takes almost no time,
+ * so a step that wrote counts as at least the time that a slow disk would need.
  */
 public final class DutyCycle implements Throttle {
   /** The share for work that is in no hurry. */
   public static final double GENTLE = 0.1;
+
+  /** At the gentle share, this is 5 MB/s. Many nodes may purge on one disk at once. */
+  private static final long NANOS_PER_BYTE = 20;
 
   private static final long SHORTEST_STINT_NANOS = MILLISECONDS.toNanos(2);
   private static final long LONGEST_NAP_NANOS = MILLISECONDS.toNanos(50);
@@ -23,6 +29,7 @@ public final class DutyCycle implements Throttle {
   private final DoubleSupplier share;
   private volatile boolean cancelled;
   private volatile long stintStartNanos;
+  private final AtomicLong stintBytes = new AtomicLong();
 
   /**
    * Starts the clock.
@@ -36,10 +43,24 @@ public final class DutyCycle implements Throttle {
     this.share = share;
   }
 
+  /**
+   * The share that rises evenly, by a constant factor, from gentle to all of the time.
+   *
+   * @param urgency gentle up to 0, and with no rests from 1
+   */
+  static double shareAt(double urgency) {
+    return Math.pow(GENTLE, 1 - Doubles.constrainToRange(urgency, 0, 1));
+  }
+
+  @Override
+  public void wrote(long bytes) {
+    stintBytes.addAndGet(bytes);
+  }
+
   @Override
   public void rest() {
     long startNanos = nanos.getAsLong();
-    long workedNanos = startNanos - stintStartNanos;
+    long workedNanos = Math.max(startNanos - stintStartNanos, stintBytes.get() * NANOS_PER_BYTE);
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {
         return;
@@ -48,6 +69,7 @@ public final class DutyCycle implements Throttle {
       long leftNanos = owedNanos - (nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
         stintStartNanos = nanos.getAsLong();
+        stintBytes.set(0);
         return;
       }
       Uninterruptibles.sleepUninterruptibly(Math.min(leftNanos, LONGEST_NAP_NANOS), NANOSECONDS);

@@ -130,8 +130,10 @@ final class Purging {
     busy = true;
     long beganAt = loop.nanos();
     PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
+    // It speeds up from the time that it was due to start, and has no rests half way to the
+    // deadline.
     DutyCycle cycle =
-        new DutyCycle(loop::nanos, () -> leftNanos() > leadNanos / 2 ? DutyCycle.GENTLE : 1);
+        new DutyCycle(loop::nanos, () -> DutyCycle.shareAt(2 - 2.0 * leftNanos() / leadNanos));
     running = cycle;
     if (stopped) {
       cycle.cancel();

@@ -13,6 +13,26 @@ public interface Throttle {
    */
   void rest();
 
+  /** Says how much the work has written, so that the next rest can spare the disk. */
+  default void wrote(long bytes) {}
+
+  /** The same pace, with a check before each rest that may throw to stop the work. */
+  default Throttle after(Runnable check) {
+    Throttle pace = this;
+    return new Throttle() {
+      @Override
+      public void rest() {
+        check.run();
+        pace.rest();
+      }
+
+      @Override
+      public void wrote(long bytes) {
+        pace.wrote(bytes);
+      }
+    };
+  }
+
   /** Waits a little for something that the work needs, such as a reader to let go of a file. */
   default void pause() {
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));

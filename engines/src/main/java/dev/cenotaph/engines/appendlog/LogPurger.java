@@ -100,6 +100,7 @@ final class LogPurger {
         copy.write(unwritten);
         if (Place.position(copy.end()) - syncedBytes >= TrickleFile.SYNC_BYTES) {
           copy.sync();
+          purge.throttle().wrote(Place.position(copy.end()) - syncedBytes);
           syncedBytes = Place.position(copy.end());
         }
         purge.throttle().rest();

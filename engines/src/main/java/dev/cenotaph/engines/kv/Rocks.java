@@ -32,7 +32,7 @@ public final class Rocks implements AutoCloseable {
   public enum Layout {
     /** Keys made by {@link RowKeys}. */
     BY_SUBJECT,
-    /** The same, but they come sorted, through {@link Staging}. */
+    /** The same, but they come sorted, through {@link Staging}. It has a database to itself. */
     STAGED,
     /** Keys that mostly rise. */
     IN_ORDER
@@ -77,6 +77,9 @@ public final class Rocks implements AutoCloseable {
     } catch (RocksDBException e) {
       tuning.close();
       throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
+    }
+    if (families.get(0).layout() == Layout.STAGED) {
+      tuning.compactor.paceMerges(table(families.get(0)));
     }
   }
 
@@ -140,7 +143,7 @@ public final class Rocks implements AutoCloseable {
           for (Family family : families) {
             // A levelled table takes no other compaction meanwhile, so it rests only afterwards.
             Throttle pace = family.layout() == Layout.IN_ORDER ? Throttle.NONE : purge.throttle();
-            tuning.compactor.rewrite(db, table(family).handle, pace);
+            tuning.compactor.rewrite(table(family), pace);
             purge.throttle().rest();
           }
           OldFiles old = new OldFiles(db, folder);
@@ -159,6 +162,7 @@ public final class Rocks implements AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        tuning.compactor.stopPacing();
         handles.forEach(ColumnFamilyHandle::close);
         db.close();
         tuning.close();

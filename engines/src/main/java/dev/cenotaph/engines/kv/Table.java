@@ -1,11 +1,16 @@
 package dev.cenotaph.engines.kv;
 
+import static java.lang.Integer.MAX_VALUE;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** Reads one table of a {@link Rocks} database. */
+/** One table of a {@link Rocks} database. */
 public final class Table {
   final ColumnFamilyHandle handle;
   private final RocksDB db;
@@ -23,6 +28,29 @@ public final class Table {
 
   EncodedBatch newEncodedBatch() {
     return new EncodedBatch(db, handle.getID(), tuning.write);
+  }
+
+  /** How many sorted runs a read must look in. */
+  int runs() {
+    return db.getColumnFamilyMetaData(handle).levels().stream()
+        .mapToInt(level -> Math.min(level.files().size(), level.level() == 0 ? MAX_VALUE : 1))
+        .sum();
+  }
+
+  void compact(CompactRangeOptions options) throws RocksDBException {
+    db.compactRange(handle, null, null, options);
+  }
+
+  /** Ends the merges that are running, and starts no other until {@link #resumeMerges}. */
+  void abortMerges() throws RocksDBException {
+    db.setOptions(
+        handle, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+    db.abortAllCompactions();
+    db.resumeAllCompactions();
+  }
+
+  void resumeMerges() throws RocksDBException {
+    db.enableAutoCompaction(List.of(handle));
   }
 
   /** Reads subjects one at a time, and skips the files whose filter lacks the subject. */

@@ -39,10 +39,10 @@ final class Tuning implements AutoCloseable {
 
   private static final int MEMTABLES = 12;
 
-  /** Sorted inserts do not pay for size, and a larger flush saves a round of compaction. */
-  private static final long STAGED_MEMTABLE_BYTES = 128 * MIB;
+  /** Sorted inserts do not pay for size, and this holds all the rows between two checkpoints. */
+  private static final long STAGED_MEMTABLE_BYTES = 256 * MIB;
 
-  private static final int STAGED_MEMTABLES = 3;
+  private static final int STAGED_MEMTABLES = 2;
 
   /**
    * LZ4 then gives up sooner on bytes that do not compress. RocksDB takes it as a negative level.
@@ -85,18 +85,22 @@ final class Tuning implements AutoCloseable {
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(MEMTABLES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setLevel0SlowdownWritesTrigger(48)
-            .setLevel0StopWritesTrigger(64);
+            .setLevel0SlowdownWritesTrigger(64)
+            .setLevel0StopWritesTrigger(96);
     BlockBasedTableConfig blocks =
         new BlockBasedTableConfig()
-            .setBlockSize(16 << 10)
+            .setBlockSize(8 << 10)
             .setBlockCache(cache)
             .setIndexType(IndexType.kTwoLevelIndexSearch);
     if (layout == Rocks.Layout.STAGED) {
       options.setWriteBufferSize(STAGED_MEMTABLE_BYTES).setMaxWriteBufferNumber(STAGED_MEMTABLES);
+      options.setCompactionOptionsUniversal(wideMerges());
+      options.setLevel0FileNumCompactionTrigger(MergePace.MERGED_RUNS);
     }
     if (layout == Rocks.Layout.BY_SUBJECT) {
       options.setMemtablePrefixBloomSizeRatio(0.02);
+      options.setCompactionOptionsUniversal(merges().setMinMergeWidth(4));
+      options.setLevel0FileNumCompactionTrigger(12);
     }
     if (layout != Rocks.Layout.IN_ORDER) {
       blocks.setFilterPolicy(own(new BloomFilter(14))).setWholeKeyFiltering(false);
@@ -110,19 +114,22 @@ final class Tuning implements AutoCloseable {
   private void tiered(ColumnFamilyOptions options) {
     options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setNumLevels(24)
-        // A flushed file is soon rewritten, so only compactions compress.
-        .setCompressionPerLevel(
-            List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+        // A run needs a level of its own to be written as several files, between which it can rest.
+        .setNumLevels(48)
         .setCompressionOptions(own(new CompressionOptions()).setLevel(-LZ4_ACCELERATION))
-        .setTargetFileSizeBase(64 * MIB)
-        .setLevel0FileNumCompactionTrigger(12)
-        // A run is merged only with newer ones that together are as large.
-        .setCompactionOptionsUniversal(
-            own(new CompactionOptionsUniversal())
-                .setSizeRatio(1)
-                .setMinMergeWidth(4)
-                .setMaxSizeAmplificationPercent(400));
+        .setTargetFileSizeBase(32 * MIB);
+  }
+
+  /** A run is merged only with newer ones that together are as large. */
+  private CompactionOptionsUniversal merges() {
+    return own(new CompactionOptionsUniversal())
+        .setSizeRatio(1)
+        .setMaxSizeAmplificationPercent(400);
+  }
+
+  /** A row is rewritten about once each time that the table grows tenfold. */
+  private CompactionOptionsUniversal wideMerges() {
+    return merges().setMinMergeWidth(MergePace.MERGED_RUNS).setMaxMergeWidth(MergePace.MERGED_RUNS);
   }
 
   /**

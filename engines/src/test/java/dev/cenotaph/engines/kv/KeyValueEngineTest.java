@@ -4,16 +4,23 @@ import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.readAll;
+import static dev.cenotaph.engines.Rows.tombstones;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +29,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeyValueEngineTest extends RowEngineContract {
@@ -126,6 +135,48 @@ class KeyValueEngineTest extends RowEngineContract {
       assertThat(readAll(100, at -> engine.scan(at, 100, SHOW_ALL)))
           .containsExactlyInAnyOrderElementsOf(expected.values());
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void purgeOvertakesAMergeThatIsRestingAndMergesGoOnAfterwards() throws Exception {
+    try (RowEngine engine = open(data)) {
+      engine.apply(List.of(put(1, "ann", 1, "k", "text")));
+      flushRuns(engine, MergePace.MERGED_RUNS, 5000);
+      engine.sweep(everyRowOf("ann"), 10);
+      engine.flush();
+      Set<Path> before = tableFiles();
+
+      engine.purge(new Purge(1, tombstones(Map.of("ann", 2L)), Throttle.NONE));
+      Set<Path> purged = tableFiles();
+      assertThat(purged).doesNotContainAnyElementsOf(before);
+      assertThat(engine.verifier().count(everyRowOf("bo"))).containsExactly(50_000);
+
+      flushRuns(engine, 3 * MergePace.MERGED_RUNS, 1);
+      while (tableFiles().size() >= 3 * MergePace.MERGED_RUNS) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  /** Each row is a kilobyte that does not compress. */
+  private static void flushRuns(RowEngine engine, int runs, int rows) throws IOException {
+    Random random = new Random(1);
+    byte[] noise = new byte[1024];
+    for (int run = 0; run < runs; run++) {
+      for (int row = 0; row < rows; row++) {
+        random.nextBytes(noise);
+        Value value = new Value.InMemory(ByteString.copyFrom(noise));
+        engine.apply(List.of(new Change.Put(1, "bo", 1, row + "-" + run, value)));
+      }
+      engine.flush();
+    }
+  }
+
+  private Set<Path> tableFiles() throws IOException {
+    return MoreFiles.listFiles(data).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .collect(toSet());
   }
 
   @Test

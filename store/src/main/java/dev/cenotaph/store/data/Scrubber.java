@@ -56,12 +56,12 @@ public final class Scrubber implements AutoCloseable {
     }
     DutyCycle pace = new DutyCycle(System::nanoTime, () -> SHARE);
     Throttle throttle =
-        () -> {
-          if (closed) {
-            throw new CancellationException("The node is stopping");
-          }
-          pace.rest();
-        };
+        pace.after(
+            () -> {
+              if (closed) {
+                throw new CancellationException("The node is stopping");
+              }
+            });
     Backups backups = parts.backups();
     Positions erasures = Positions.range(1, tombstones.position());
     Predicate<Backup> clean = backup -> backup.purged().containsAll(erasures);

@@ -27,11 +27,7 @@ final class SessionPurger implements Purger {
   @Override
   public synchronized void purge(Positions swept, Tombstones tombstones, Throttle pace)
       throws IOException {
-    Throttle throttle =
-        () -> {
-          checkRunning();
-          pace.rest();
-        };
+    Throttle throttle = pace.after(this::checkRunning);
     checkRunning();
     if (!session.opened()) {
       throw new IOException("The node's data has not caught up, so it cannot purge");

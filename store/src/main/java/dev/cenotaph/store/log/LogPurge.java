@@ -95,6 +95,7 @@ final class LogPurge {
                 != before / BYTES_PER_SYNC) {
               copy.sync();
             }
+            throttle.wrote(copy.size() - before);
             return true;
           });
       copy.sync();
