@@ -12,20 +12,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
  * One file of the fence log. It remembers the offset and hash at the start of every block of 64
- * entries, so that any entry or hash costs one short read. Once full, it keeps only the hashes of
- * its {@link FenceSeal}. One thread appends; any may read what has been appended.
+ * entries, so that any entry or hash costs one short read. One thread appends; any may read what
+ * has been appended.
  */
 final class FenceSegment {
   static final int CAPACITY = 1 << 18;
+  static final int BLOCK = 64;
+  static final int BLOCKS = CAPACITY / BLOCK;
 
-  private static final int BLOCK = 64;
   private static final Pattern ANY_FORMAT = Pattern.compile("cenotaph fences \\d+\n");
   private static final byte[] FORMAT = "cenotaph fences 1\n".getBytes(US_ASCII);
 
@@ -41,14 +42,13 @@ final class FenceSegment {
   /** Grown by copying, so that a short log costs little. */
   private volatile int[] offsets = new int[1];
 
-  private volatile Links links = new Links(BLOCK, new byte[1][]);
+  /** The hashes before the blocks, end to end. */
+  private volatile byte[] links = new byte[FenceChain.HASH_BYTES];
+
   private volatile Tail tail;
+  private boolean sealed;
 
-  /** The chain's hash before every {@code stride} entries. */
-  @SuppressWarnings("ArrayRecordComponent") // A hash is never compared or changed through these.
-  private record Links(int stride, byte[][] hashes) {}
-
-  @SuppressWarnings("ArrayRecordComponent")
+  @SuppressWarnings("ArrayRecordComponent") // The hash is never compared or changed through it.
   private record Tail(int count, int bytes, byte[] hash) {}
 
   /** Starts an empty segment that continues a chain, replacing whatever the file held. */
@@ -79,11 +79,11 @@ final class FenceSegment {
     tail = new Tail(0, HEADER_BYTES, hashBefore);
     if (whole) {
       checksum.update(bytes);
-      List<byte[]> sealed = seal.linksFor(checksum);
-      if (sealed.isEmpty()) {
-        Io.run(() -> loadAndCheck(bytes, loadedIds));
+      Optional<byte[]> vouched = seal.linksFor(checksum);
+      if (vouched.isPresent()) {
+        Io.run(() -> loadSealed(bytes, vouched.get(), loadedIds));
       } else {
-        Io.run(() -> loadSealed(bytes, sealed, loadedIds));
+        Io.run(() -> loadAndCheck(bytes, loadedIds));
       }
     }
   }
@@ -99,14 +99,9 @@ final class FenceSegment {
 
   /** Seals a full segment, unless it was loaded with a seal that fits. */
   void seal(Disk disk, String name) {
-    if (links.stride == BLOCK) {
-      int stride = FenceSeal.ENTRIES_PER_LINK;
-      List<byte[]> sealed =
-          IntStream.rangeClosed(1, CAPACITY / stride)
-              .mapToObj(i -> i * stride == CAPACITY ? hash() : links.hashes[i * stride / BLOCK])
-              .toList();
-      FenceSeal.write(disk, name, sealed, checksum);
-      keepOnly(sealed);
+    if (!sealed) {
+      FenceSeal.write(disk, name, links, checksum);
+      sealed = true;
     }
   }
 
@@ -165,9 +160,9 @@ final class FenceSegment {
 
   /** The chain's hash through the entry at {@code index}. */
   byte[] hashThrough(int index) {
-    Links kept = links;
-    int after = index % kept.stride;
-    return new FenceBatch(kept.hashes[index / kept.stride], read(index - after, after + 1)).end();
+    int at = index / BLOCK * FenceChain.HASH_BYTES;
+    byte[] before = Arrays.copyOfRange(links, at, at + FenceChain.HASH_BYTES);
+    return new FenceBatch(before, read(index - index % BLOCK, index % BLOCK + 1)).end();
   }
 
   private void write(byte[] bytes) {
@@ -175,11 +170,11 @@ final class FenceSegment {
     checksum.update(bytes);
   }
 
-  private void loadSealed(byte[] bytes, List<byte[]> sealed, Consumer<byte[]> loadedIds)
+  private void loadSealed(byte[] bytes, byte[] vouched, Consumer<byte[]> loadedIds)
       throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     in.skipRawBytes(HEADER_BYTES);
-    int[] starts = new int[CAPACITY / BLOCK];
+    int[] starts = new int[BLOCKS];
     for (int i = 0; i < CAPACITY; i++) {
       if (i % BLOCK == 0) {
         starts[i / BLOCK] = in.getTotalBytesRead();
@@ -189,14 +184,9 @@ final class FenceSegment {
       in.readFixed32();
     }
     offsets = starts;
-    keepOnly(sealed);
-    tail = new Tail(CAPACITY, in.getTotalBytesRead(), sealed.get(sealed.size() - 1));
-  }
-
-  private void keepOnly(List<byte[]> sealed) {
-    byte[][] hashes = new byte[sealed.size()][];
-    Arrays.setAll(hashes, i -> i == 0 ? hashBefore : sealed.get(i - 1));
-    links = new Links(FenceSeal.ENTRIES_PER_LINK, hashes);
+    links = vouched;
+    sealed = true;
+    endAt(CAPACITY, in.getTotalBytesRead());
   }
 
   private void loadAndCheck(byte[] bytes, Consumer<byte[]> loadedIds) throws IOException {
@@ -224,19 +214,23 @@ final class FenceSegment {
     checksum.reset();
     checksum.update(bytes, 0, end);
     // The chain may have taken in a torn record, so its hash is worked out again from the file.
-    tail = new Tail(count, end, hashBefore);
-    tail = count == 0 ? tail : new Tail(count, end, hashThrough(count - 1));
+    endAt(count, end);
+  }
+
+  private void endAt(int count, int bytes) {
+    tail = new Tail(count, bytes, hashBefore);
+    tail = count == 0 ? tail : new Tail(count, bytes, hashThrough(count - 1));
   }
 
   private void beginBlock(int index, int offset, byte[] hashBefore) {
     int block = index / BLOCK;
     if (block == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * block);
-      links = new Links(BLOCK, Arrays.copyOf(links.hashes, 2 * block));
+      links = Arrays.copyOf(links, 2 * links.length);
     }
     // Readers learn of the block through the tail, which is written afterwards.
     offsets[block] = offset;
-    links.hashes[block] = hashBefore;
+    System.arraycopy(hashBefore, 0, links, block * FenceChain.HASH_BYTES, FenceChain.HASH_BYTES);
   }
 
   private static boolean startsWith(byte[] bytes, byte[] prefix) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FenceSealTest {
   private static final int COUNT = CAPACITY + 10;
-  private static final int[] STOPS = {1, 1023, 1024, 1025, CAPACITY - 1, CAPACITY, COUNT};
+  private static final int[] STOPS = {1, 63, 64, 65, CAPACITY - 1, CAPACITY, COUNT};
 
   @TempDir Path folder;
   private Path seal;
