@@ -15,6 +15,7 @@ final class Drain {
   private final Loop loop;
   private final List<Admitted> admitted = new ArrayList<>();
   private int tidyAt = FIRST_TIDY;
+  private long leastPosition = Long.MAX_VALUE;
   private @Nullable Mirror mirror;
 
   Drain(Loop loop) {
@@ -27,11 +28,17 @@ final class Drain {
   }
 
   void track(long fencePosition, CompletableFuture<?> settled) {
+    leastPosition = Math.min(leastPosition, fencePosition);
     admitted.add(new Admitted(fencePosition, settled));
     if (admitted.size() >= tidyAt) {
       admitted.removeIf(work -> work.settled.isDone());
       tidyAt = FIRST_TIDY + 2 * admitted.size();
     }
+  }
+
+  /** All the work ever admitted was judged with at least the fences up to here. */
+  long leastPosition() {
+    return leastPosition;
   }
 
   /** Runs {@code then} once all work admitted without the fence at {@code position} has settled. */

@@ -32,6 +32,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   /** A process that rejoins may go on as its node, but must not depose another. */
   private static final long NO_INCARNATION = -1;
 
+  /** A store whose scan has not ended after this many stretches is not taken to be empty. */
+  private static final int EMPTY_STRETCHES = 64;
+
   final Wiring parts;
   private final Identity identity;
   private final Settings settings;
@@ -99,7 +102,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         member -> env.link().start(member, request),
         reply -> {
           switch (reply.getStanding()) {
-            case CURRENT -> resume(Positions.from(request.getProgress()), reply);
+            case CURRENT -> survey(Positions.from(request.getProgress()), reply);
             case SUPERSEDED ->
                 incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build());
             default -> {
@@ -110,7 +113,43 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         });
   }
 
-  private void resume(Positions own, StartReply record) {
+  /**
+   * A new node of an old cluster would otherwise sweep for every erasure there has been. A store
+   * that judges writes itself takes rows behind the gate's back, so its emptiness proves nothing.
+   */
+  private void survey(Positions own, StartReply record) {
+    if (custody == null
+        || parts.mirror != null
+        || !own.isEmpty()
+        || record.getHead().getPosition() <= Saga.BACKLOG_BATCH) {
+      resume(own, record, false);
+      return;
+    }
+    RowScan scan = custody.scan();
+    parts
+        .tools
+        .engineWorker()
+        .call(
+            () -> holdsNoRow(scan),
+            empty -> resume(own, record, empty),
+            error -> {
+              LOG.warn("Cannot tell whether the store is empty: {}", error.toString());
+              resume(own, record, false);
+            });
+  }
+
+  private static boolean holdsNoRow(RowScan scan) throws IOException {
+    RowScan.Stretch stretch = scan.scan("", 1);
+    for (int i = 1; i < EMPTY_STRETCHES && stretch.rows().isEmpty(); i++) {
+      if (stretch.next().isEmpty()) {
+        return true;
+      }
+      stretch = scan.scan(stretch.next(), 1);
+    }
+    return false;
+  }
+
+  private void resume(Positions own, StartReply record, boolean empty) {
     standing = Standing.CURRENT;
     incarnation = record.getIncarnation();
     Incarnation self = self(record);
@@ -124,6 +163,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             this::stand);
     saga = new Saga(identity, parts.fences, parts.tools, receipts, env.loops(), this::advance);
     saga.resume(own, record);
+    if (empty) {
+      saga.beganEmpty();
+    }
     Lapses lapses = new Lapses(receipts, saga, env.metrics());
     Post post =
         new Post(

@@ -27,9 +27,10 @@ import org.slf4j.LoggerFactory;
  * enters the progress only once it is verified, and a receipt only once that progress is durable.
  */
 final class Saga {
+  static final int BACKLOG_BATCH = 16_384;
+
   private static final Logger LOG = LoggerFactory.getLogger(Saga.class);
   private static final int NEWEST_BATCH = 256;
-  private static final int BACKLOG_BATCH = 16_384;
   private static final int EXCEPTION_BATCH = 64;
 
   /** With this many exceptions the engine itself is failing, and new work waits. */
@@ -84,6 +85,7 @@ final class Saga {
   private Positions held = Positions.NONE;
   private long savedAt;
   private long takenAt;
+  private boolean beganEmpty;
 
   /** Any later fences are other shards'. */
   private long ownThrough;
@@ -120,6 +122,11 @@ final class Saga {
       LOG.warn(
           "This node's data predates {} fences; it sweeps before it serves", quarantine.size());
     }
+  }
+
+  /** Says that a scan found no row at all in the store, before the gate had admitted anything. */
+  void beganEmpty() {
+    beganEmpty = true;
   }
 
   /** Verifies again what a recovered authority has forgotten, as a restart would. */
@@ -180,6 +187,10 @@ final class Saga {
     if (receipts.congested() || (tools.brakes().paused() && !quarantined())) {
       return;
     }
+    if (beganEmpty) {
+      beganEmpty = false;
+      takeWhatNoRowPredates();
+    }
     boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
     if (taken.watermark() < (takeAll ? fences.position() : ownThrough)
         && exceptions.size() < MAX_EXCEPTIONS) {
@@ -223,12 +234,23 @@ final class Saga {
     return sweep != null && sweep.dueAt - loop.nanos() <= 0;
   }
 
+  /** Every row of a store that began empty has passed these fences, so none needs a sweep. */
+  private void takeWhatNoRowPredates() {
+    long through = Math.min(fences.position(), tools.drain().leastPosition());
+    take(backlog, todo().intersect(Positions.range(1, through)), Positions.NONE);
+    savedAt = loop.nanos() - rideAlongNanos();
+  }
+
   private void take(Lane lane, Positions positions) {
+    take(lane, positions, positions);
+  }
+
+  private void take(Lane lane, Positions positions, Positions toSweep) {
     lane.busy = true;
     taken = taken.plus(positions);
     takenAt = taken.watermark() < fences.position() ? takenAt : loop.nanos();
     lane.worker.call(
-        () -> ownErasures(positions),
+        () -> ownErasures(toSweep),
         sweeps -> run(lane, sweeps, positions.minus(Sweep.positionsOf(sweeps))),
         error -> {
           throw new IllegalStateException("Cannot read or sync the fence log", error);

@@ -71,6 +71,7 @@ abstract class Scenario {
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
   StoreSpec store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
+  Custody custody;
   ScriptedAuthority authority;
   ManualLoop loop;
   Participant node;
@@ -94,7 +95,12 @@ abstract class Scenario {
             new Random(authority.incarnation),
             new SimpleMeterRegistry());
     Identity identity = new Identity("test", store, 0);
-    node = Participant.start(identity, settings, env, new ListEngine(), this::count);
+    node =
+        Participant.start(
+            identity,
+            settings,
+            env,
+            new Participant.Storage(new ListEngine(), this::count, custody));
     node.open();
   }
 
