@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.grpc.CallOptions;
@@ -24,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** The channel to one node, and the bounded calls with one request that are made on it. */
 final class Connection implements AutoCloseable {
@@ -34,13 +36,13 @@ final class Connection implements AutoCloseable {
 
   private final String node;
   private final ManagedChannel channel;
-  private final ScheduledExecutorService thread;
+  private final Supplier<ScheduledExecutorService> thread;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
   Connection(String node, ManagedChannel channel) {
     this.node = node;
     this.channel = channel;
-    thread = NetworkThread.of(channel);
+    thread = Suppliers.memoize(() -> NetworkThread.of(channel));
   }
 
   String node() {
@@ -51,14 +53,12 @@ final class Connection implements AutoCloseable {
     return channel;
   }
 
-  /** The network thread that carries the connection. What runs on it must not block. */
-  ScheduledExecutorService thread() {
-    return thread;
-  }
-
-  /** The step runs even if the connection has closed, so that it can tell its caller. */
+  /**
+   * Runs the step on the network thread that carries the connection, so it must not block. It runs
+   * even if the connection has closed, so that it can tell its caller.
+   */
   Future<?> after(Duration delay, Runnable step) {
-    return thread.schedule(step, delay.toNanos(), TimeUnit.NANOSECONDS);
+    return thread.get().schedule(step, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   boolean closed() {

@@ -2,8 +2,6 @@ package dev.cenotaph.client;
 
 import java.time.Duration;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
@@ -12,15 +10,15 @@ import java.util.function.BooleanSupplier;
  * same moments, so that a network thread wakes once for all its streams.
  */
 final class Ticker {
-  private final ScheduledExecutorService thread;
+  private final Connection connection;
   private final long periodNanos;
   private final BooleanSupplier step;
   private final AtomicBoolean armed = new AtomicBoolean();
   private final Runnable tick = this::tick;
 
   /** The step returns whether it needs another tick. */
-  Ticker(ScheduledExecutorService thread, Duration period, BooleanSupplier step) {
-    this.thread = thread;
+  Ticker(Connection connection, Duration period, BooleanSupplier step) {
+    this.connection = connection;
     this.step = step;
     periodNanos = period.toNanos();
   }
@@ -28,7 +26,7 @@ final class Ticker {
   void wake() {
     if (!armed.get() && armed.compareAndSet(false, true)) {
       long untilBeat = periodNanos - Math.floorMod(System.nanoTime(), periodNanos);
-      Future<?> unused = thread.schedule(tick, untilBeat, TimeUnit.NANOSECONDS);
+      Future<?> unused = connection.after(Duration.ofNanos(untilBeat), tick);
     }
   }
 

@@ -59,7 +59,7 @@ final class WriteStream {
   WriteStream(Connection connection, Budget budget, ClientOptions options) {
     this.connection = connection;
     this.budget = budget;
-    ticker = new Ticker(connection.thread(), options.linger(), this::tick);
+    ticker = new Ticker(connection, options.linger(), this::tick);
     lingerNanos = options.linger().toNanos();
     deadlineNanos = options.deadline().toNanos();
     timedOut = new Outcome.Unknown(connection.node() + " did not answer in time");

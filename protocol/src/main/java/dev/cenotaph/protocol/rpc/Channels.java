@@ -100,7 +100,7 @@ public final class Channels {
               bearer(),
               tls == null ? null : tls.frames(),
               resendMs);
-      return new FrameChannel(grpc, loop.get(), target);
+      return new FrameChannel(grpc, loop, target);
     }
 
     private String bearer() {

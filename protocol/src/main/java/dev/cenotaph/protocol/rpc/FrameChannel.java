@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import com.google.common.base.Suppliers;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
@@ -7,6 +8,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +19,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameChannel extends ManagedChannel {
   private final ManagedChannel grpc;
-  private final EventLoop loop;
+  private final Supplier<EventLoop> loop;
   private final CallerLink.Target target;
   private @Nullable CallerLink link;
 
-  FrameChannel(ManagedChannel grpc, EventLoop loop, CallerLink.Target target) {
+  FrameChannel(ManagedChannel grpc, Supplier<EventLoop> loop, CallerLink.Target target) {
     this.grpc = grpc;
-    this.loop = loop;
+    this.loop = Suppliers.memoize(loop::get);
     this.target = target;
   }
 
+  /**
+   * Chosen at first use. Threads are dealt in turn, and if idle channels took theirs too, an app
+   * that calls every Nth shard could find all its traffic on one.
+   */
   EventLoop loop() {
-    return loop;
+    return loop.get();
   }
 
   @Override
@@ -38,7 +44,7 @@ final class FrameChannel extends ManagedChannel {
       return grpc.newCall(method, options);
     }
     if (link == null || link.isClosed()) {
-      link = new CallerLink(loop, target);
+      link = new CallerLink(loop(), target);
       link.connect();
     }
     return new CallerCall<>(link, method, options.getDeadline());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -98,6 +99,15 @@ class FramesTest {
     assertThat(failure(rows.count(subjectOfLength(Limits.MESSAGE_BYTES))).getCode())
         .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
     assertThat(rows.count(subjectOfLength(2)).get(30, SECONDS).getRows()).isEqualTo(2);
+  }
+
+  @Test
+  void callingEveryNthChannelStillUsesEveryThread() {
+    int threads = Iterables.size(NetworkThread.shared());
+    IntStream.range(0, threads * threads).forEach(n -> channel(TOKEN));
+    var used =
+        IntStream.range(0, threads).mapToObj(n -> NetworkThread.of(channels.get(n * threads)));
+    assertThat(used.distinct().count()).isEqualTo(threads);
   }
 
   @Test
