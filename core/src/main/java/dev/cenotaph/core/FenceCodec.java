@@ -1,11 +1,14 @@
 package dev.cenotaph.core;
 
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /**
@@ -21,16 +24,14 @@ final class FenceCodec {
   private static final int UUID_LENGTH = 36;
   private static final int HALF_UUID_LENGTH = 18;
 
-  private static final String HEX = "0123456789abcdef";
-
-  /** Where each of a UUID's 16 bytes begins in its text. */
-  private static final int[] PLACES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
-
-  private static final byte[] HEX_BYTES = HEX.getBytes(ISO_8859_1);
   private static final byte[] DASHES = "-".repeat(UUID_LENGTH).getBytes(ISO_8859_1);
+  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
   /** Each byte's value as a lower-case hex digit, or -1. Comparisons would be mispredicted. */
-  private static final int[] DIGITS = IntStream.range(0, 256).map(HEX::indexOf).toArray();
+  private static final int[] DIGITS =
+      IntStream.range(0, 256).map("0123456789abcdef"::indexOf).toArray();
 
   private FenceCodec() {}
 
@@ -51,13 +52,7 @@ final class FenceCodec {
   /** Reads a record up to its generation. */
   static byte[] readId(CodedInputStream in) throws IOException {
     int length = in.readRawByte() & 0xff;
-    if (length > 0) {
-      return in.readRawBytes(length);
-    }
-    byte[] id = DASHES.clone();
-    spell(in.readFixed64(), id, 0);
-    spell(in.readFixed64(), id, Long.BYTES);
-    return id;
+    return length == 0 ? uuid(in.readFixed64(), in.readFixed64()) : in.readRawBytes(length);
   }
 
   static Fence read(CodedInputStream in) throws IOException {
@@ -88,13 +83,29 @@ final class FenceCodec {
     return others == 4 && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-';
   }
 
-  private static void spell(long half, byte[] id, int firstByte) {
-    for (int i = 0; i < Long.BYTES; i++) {
-      int bits = (int) (half >>> (Long.SIZE - Byte.SIZE * (i + 1)));
-      int at = PLACES[firstByte + i];
-      id[at] = HEX_BYTES[(bits >> 4) & 15];
-      id[at + 1] = HEX_BYTES[bits & 15];
-    }
+  /** A start spells out every id in the log, and by way of a string that takes most of its time. */
+  private static byte[] uuid(long high, long low) {
+    byte[] id = DASHES.clone();
+    LONGS.set(id, 0, hex(high >>> 32));
+    INTS.set(id, 9, (int) hex(high >>> 16));
+    INTS.set(id, 14, (int) hex(high));
+    INTS.set(id, 19, (int) hex(low >>> 48));
+    INTS.set(id, 24, (int) hex(low >>> 32));
+    LONGS.set(id, 28, hex(low));
+    return id;
+  }
+
+  /**
+   * The low 32 bits as eight characters. Each digit is spread to a byte, and all are raised at
+   * once.
+   */
+  private static long hex(long bits) {
+    long digits = bits & 0xffff_ffffL;
+    digits = (digits | (digits << 16)) & 0x0000_ffff_0000_ffffL;
+    digits = (digits | (digits << 8)) & 0x00ff_00ff_00ff_00ffL;
+    digits = (digits | (digits << 4)) & (EACH_BYTE * 0xf);
+    long letters = ((digits + EACH_BYTE * 6) >>> 4) & EACH_BYTE;
+    return digits + EACH_BYTE * '0' + letters * ('a' - '0' - 10);
   }
 
   private static long halfOfUuid(byte[] id, int from) {

@@ -25,10 +25,6 @@ final class FenceIndex implements AutoCloseable {
 
   private final Part[] parts = new Part[TABLES];
 
-  /** Keeps the compiler from dropping reads that are made only to fill the processor's cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetched;
-
   /**
    * A table, and the lock that keeps it from being changed or freed under a look-up. Whoever holds
    * the index's monitor may read it without that lock.
@@ -36,6 +32,10 @@ final class FenceIndex implements AutoCloseable {
   private static final class Part {
     final StampedLock lock = new StampedLock();
     private @Nullable FenceTable table;
+
+    /** Keeps the compiler from dropping reads that are made only to fill the processor's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     Part(int expected) {
       table = new FenceTable(expected);
@@ -54,6 +54,16 @@ final class FenceIndex implements AutoCloseable {
         replace(table().copyWithRoomFor(more));
       }
       return table();
+    }
+
+    void load(long[] entries) {
+      FenceTable roomy = withRoomFor(entries.length);
+      for (long entry : entries) {
+        prefetched += roomy.atHome(entry);
+      }
+      for (long entry : entries) {
+        roomy.insert(entry);
+      }
     }
 
     void replace(@Nullable FenceTable next) {
@@ -89,18 +99,10 @@ final class FenceIndex implements AutoCloseable {
     tables(expected > 0).forEach(which -> parts[which] = new Part((int) (expected / TABLES)));
   }
 
-  /** Fills a table at a time, while it is in the processor's cache. Only before any look-up. */
+  /** Fills the tables side by side. It takes no table's lock, so it is only for opening a log. */
   synchronized void load(List<Stretch> stretches) {
     tables(stretches.size() > 1)
-        .forEach(
-            which -> {
-              for (Stretch stretch : stretches) {
-                FenceTable table = parts[which].withRoomFor(stretch.byTable[which].length);
-                for (long entry : stretch.byTable[which]) {
-                  table.insert(entry);
-                }
-              }
-            });
+        .forEach(which -> stretches.forEach(each -> parts[which].load(each.byTable[which])));
   }
 
   synchronized void add(long hash, long position) {
@@ -117,7 +119,8 @@ final class FenceIndex implements AutoCloseable {
   /** Reads where the next few ids belong, so that their cache misses overlap. */
   synchronized void prefetch(long[] hashes, int from) {
     for (int i = from; i < Math.min(hashes.length, from + PREFETCH); i++) {
-      prefetched += parts[tableOf(hashes[i])].table().atHome(hashes[i]);
+      Part part = parts[tableOf(hashes[i])];
+      part.prefetched += part.table().atHome(hashes[i]);
     }
   }
 

@@ -47,6 +47,9 @@ public final class FolderDisk implements Disk {
   }
 
   private static final class ChannelFile implements File {
+    /** The JDK reads through a direct buffer of the whole length asked for, and keeps it. */
+    private static final int MOST_READ_AT_ONCE = 128 << 10;
+
     private final FileChannel channel;
     private volatile long size;
 
@@ -73,7 +76,8 @@ public final class FolderDisk implements Disk {
     @Override
     public byte[] read(long offset, int length) {
       ByteBuffer buffer = ByteBuffer.allocate(length);
-      while (buffer.hasRemaining()) {
+      while (buffer.position() < length) {
+        buffer.limit(buffer.position() + Math.min(length - buffer.position(), MOST_READ_AT_ONCE));
         if (Io.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
           throw new UncheckedIOException(new EOFException("Read past the end of a file"));
         }
