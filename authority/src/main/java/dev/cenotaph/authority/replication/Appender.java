@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -11,21 +12,30 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.AwaitForSignal;
+import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a leader's log to one follower. It differs from Ratis's own in two ways.
+ * Sends a leader's log to one follower. It differs from Ratis's own in three ways.
  *
  * <p>It believes a follower which says that it has lost entries. Ratis never sends an acknowledged
  * entry again, so a follower with an old disk would stay behind until the next election.
  *
  * <p>It tells an idle follower of a commit at once, by a heartbeat. Ratis waits for the next one
  * that is due, or appends a metadata entry, which costs every member a second sync.
+ *
+ * <p>It has the {@link Retention} keep what a follower needs once that is sent a snapshot.
  */
 final class Appender extends GrpcLogAppender {
   private final AwaitForSignal signal = new KeptSignal();
+  private final LongSupplier reached = this::reached;
   private volatile long toldCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private volatile long sentSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
+
+  /** Null unless a snapshot is being sent. */
+  private volatile @Nullable Timestamp transferBegan;
 
   /** Ratis's loses a signal that comes just before the wait, which then lasts a heartbeat. */
   private static final class KeptSignal extends AwaitForSignal {
@@ -56,8 +66,7 @@ final class Appender extends GrpcLogAppender {
 
   @Override
   public void run() throws IOException {
-    Runnable stopWatching =
-        ((RatisMachine) getServer().getStateMachine()).watchCommits(this::notifyLogAppender);
+    Runnable stopWatching = machine().watchCommits(this::notifyLogAppender);
     try (Redialler ignored =
         new Redialler(
             "redial-" + getFollowerId(),
@@ -67,7 +76,20 @@ final class Appender extends GrpcLogAppender {
       super.run();
     } finally {
       stopWatching.run();
+      machine().retention().release(getFollowerId().toString(), reached);
     }
+  }
+
+  /** Ratis sends the snapshot that this returns, and then a heartbeat. */
+  @Override
+  public @Nullable SnapshotInfo shouldInstallSnapshot() {
+    SnapshotInfo snapshot = super.shouldInstallSnapshot();
+    if (snapshot != null) {
+      sentSnapshotIndex = snapshot.getIndex();
+      transferBegan = Timestamp.currentTime();
+      machine().retention().keepFor(getFollowerId().toString(), reached);
+    }
+    return snapshot;
   }
 
   @Override
@@ -88,6 +110,7 @@ final class Appender extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
+    transferBegan = null;
     boolean idle = !hasPendingDataRequests();
     long commitIndex = getRaftLog().getLastCommittedIndex();
     AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
@@ -104,7 +127,26 @@ final class Appender extends GrpcLogAppender {
         : super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
   }
 
+  /** The match index alone still counts what an emptied follower has lost. */
+  private long reached() {
+    FollowerInfo follower = getFollower();
+    return Math.max(
+        sentSnapshotIndex, Math.min(follower.getMatchIndex(), follower.getNextIndex() - 1));
+  }
+
+  /**
+   * A follower says nothing while it syncs a large snapshot, and a new connection would start the
+   * transfer again. So one that has begun to answer is left to Ratis's own timeout.
+   */
   private Duration silence() {
-    return Duration.ofMillis(getFollower().getLastRpcResponseTime().elapsedTimeMs());
+    Timestamp heard = getFollower().getLastRpcResponseTime();
+    Timestamp began = transferBegan;
+    return began != null && heard.compareTo(began) > 0
+        ? Duration.ZERO
+        : Duration.ofMillis(heard.elapsedTimeMs());
+  }
+
+  private RatisMachine machine() {
+    return (RatisMachine) getServer().getStateMachine();
   }
 }

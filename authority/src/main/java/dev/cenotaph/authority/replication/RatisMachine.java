@@ -37,6 +37,7 @@ final class RatisMachine extends BaseStateMachine {
   private final Machine machine;
   private final Seat seat;
   private final Snapshots snapshots;
+  private final Retention retention = new Retention();
   private final LogFolder logFolder;
   private final Applied applied;
   private final List<Runnable> commitWatchers = new CopyOnWriteArrayList<>();
@@ -44,7 +45,7 @@ final class RatisMachine extends BaseStateMachine {
   private volatile boolean closing;
 
   // Only the thread that applies touches these, once it has started.
-  private LogPosition lastSnapshot = LogPosition.NONE;
+  private long purgedThrough;
   private long commandsSinceSnapshot;
   private long bytesSinceSnapshot;
 
@@ -89,12 +90,18 @@ final class RatisMachine extends BaseStateMachine {
     return () -> commitWatchers.remove(task);
   }
 
+  Retention retention() {
+    return retention;
+  }
+
   void load() throws IOException {
-    lastSnapshot = snapshots.load(machine);
+    LogPosition loaded = snapshots.load(machine);
+    retention.loaded(loaded.index());
+    purgedThrough = loaded.index();
     commandsSinceSnapshot = 0;
     bytesSinceSnapshot = 0;
-    setLastAppliedTermIndex(TermIndex.valueOf(lastSnapshot.term(), lastSnapshot.index()));
-    applied.advanceByCommand(lastSnapshot);
+    setLastAppliedTermIndex(TermIndex.valueOf(loaded.term(), loaded.index()));
+    applied.advanceByCommand(loaded);
   }
 
   @Override
@@ -120,10 +127,7 @@ final class RatisMachine extends BaseStateMachine {
     applied.advance(new LogPosition(term, index));
   }
 
-  /**
-   * Ratis asks after every batch, and purges its log up to the index returned. That is the index of
-   * the snapshot before this one, so that a member that is slightly behind needs only the log.
-   */
+  /** Ratis asks after every batch, and purges its log up to the answer, which must never fall. */
   @Override
   public synchronized long takeSnapshot() {
     if (installing
@@ -131,12 +135,18 @@ final class RatisMachine extends BaseStateMachine {
             && bytesSinceSnapshot < seat.snapshots().bytes())) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    LogPosition previous = lastSnapshot;
-    lastSnapshot = applied.position();
+    orHalt("take a snapshot", this::snapshotAndPrune);
+    return purgedThrough;
+  }
+
+  private void snapshotAndPrune() throws IOException {
+    LogPosition position = applied.position();
+    long sizeBytes = snapshots.take(machine, position);
+    Retention.Keep keep = retention.taken(position.index(), bytesSinceSnapshot, sizeBytes);
+    snapshots.prune(position, keep.snapshots());
+    purgedThrough = Math.max(purgedThrough, keep.purgeThrough());
     commandsSinceSnapshot = 0;
     bytesSinceSnapshot = 0;
-    orHalt("take a snapshot", () -> snapshots.take(machine, lastSnapshot, previous));
-    return previous.index();
   }
 
   /** Saves the state, between two commands, in the layout of a group's folder. */
@@ -167,7 +177,7 @@ final class RatisMachine extends BaseStateMachine {
   public void reinitialize() {
     orHalt("load the leader's snapshot", this::load);
     installing = false;
-    LOG.info("The {} group loaded the leader's snapshot at {}", seat.group(), lastSnapshot);
+    LOG.info("The {} group loaded the leader's snapshot at {}", seat.group(), applied.position());
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -59,17 +60,21 @@ final class Snapshots implements StateMachineStorage {
     return newest;
   }
 
-  /** Saves the machine's state. The snapshot before stays, as it may be on its way to a member. */
-  void take(Machine machine, LogPosition position, LogPosition previous) throws IOException {
+  /** Saves the machine's state, and returns its size in bytes. */
+  long take(Machine machine, LogPosition position) throws IOException {
     delete(draft);
     machine.snapshot(Files.createDirectories(draft.resolve(STATE)));
     // Ratis cannot send a snapshot that has no file.
     Files.writeString(draft.resolve("position"), position + "\n");
     syncTree(draft);
     DurableFiles.rename(draft, folder(position));
-    publish(position);
+    return publish(position).getFiles().stream().mapToLong(FileInfo::getFileSize).sum();
+  }
+
+  /** Deletes the snapshots before {@code newest}, except those at these indexes. */
+  void prune(LogPosition newest, Set<Long> spared) throws IOException {
     for (Path old : list(kept)) {
-      if (!position(old).reaches(previous)) {
+      if (!position(old).reaches(newest) && !spared.contains(position(old).index())) {
         delete(old);
       }
     }
@@ -79,7 +84,8 @@ final class Snapshots implements StateMachineStorage {
   void replace(Machine machine, LogPosition position) throws IOException {
     DurableFiles.createFolder(root);
     recoverSwap();
-    take(machine, position, position);
+    take(machine, position);
+    prune(position, Set.of());
   }
 
   /** Drops what earlier attempts to receive a snapshot left. */
@@ -116,13 +122,15 @@ final class Snapshots implements StateMachineStorage {
     DurableFiles.sync(root);
   }
 
-  private void publish(LogPosition position) throws IOException {
+  private SnapshotInfo publish(LogPosition position) throws IOException {
     List<FileInfo> files =
         tree(folder(position)).stream()
             .filter(Files::isRegularFile)
             .map(file -> new FileInfo(file, null))
             .toList();
-    latest = new FileListSnapshotInfo(files, position.term(), position.index());
+    SnapshotInfo published = new FileListSnapshotInfo(files, position.term(), position.index());
+    latest = published;
+    return published;
   }
 
   private Path folder(LogPosition position) {

@@ -11,6 +11,9 @@ import java.util.List;
 final class ListMachine implements Machine {
   private static final int KEPT_BYTES = 20;
 
+  /** More files than a leader reads ahead of the member that it is sending them to. */
+  private static final int FILLERS = 12;
+
   private final List<String> commands = new ArrayList<>();
   private int restores;
 
@@ -24,6 +27,9 @@ final class ListMachine implements Machine {
   public synchronized void snapshot(Path folder) throws IOException {
     Files.write(Files.createDirectory(folder.resolve("nested")).resolve("commands"), commands);
     Files.createFile(folder.resolve("empty"));
+    for (int i = 0; i < FILLERS; i++) {
+      Files.createFile(folder.resolve("nested/filler-" + i));
+    }
   }
 
   @Override

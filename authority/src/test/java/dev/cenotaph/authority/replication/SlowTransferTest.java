@@ -1,0 +1,92 @@
+package dev.cenotaph.authority.replication;
+
+import static com.google.common.io.Files.fileTraverser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A snapshot is still on its way to an emptied member when the leader has taken several more. */
+class SlowTransferTest {
+  private static final String CHUNK_ARRIVES = "RaftServerImpl.installSnapshot";
+  private static final int COMMANDS_A_BURST = 8;
+
+  /** A busy machine may elect another leader, which starts a transfer of its own. */
+  private final SetMultimap<Long, Long> offeredByTerm =
+      Multimaps.synchronizedSetMultimap(HashMultimap.create());
+
+  private final CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+  private int commands;
+
+  @Test
+  void theMemberNeedsNoSecondSnapshotAndTheLeaderThenFreesItsDisk(@TempDir Path root)
+      throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      cluster.snapshots = new SnapshotInterval(1000, 8 << 20);
+      int leader = cluster.startAll().leader();
+      int emptied = (leader + 1) % 3;
+      cluster.stop(emptied);
+      cluster.wipe(emptied);
+      burst(cluster, leader);
+
+      CodeInjectionForTesting.put(CHUNK_ARRIVES, (local, remote, request) -> arrives(request[0]));
+      try {
+        cluster.start(emptied);
+        Cluster.await("the transfer to begin", stalled::isDone);
+        burst(cluster, leader);
+        released.complete(true);
+        assertThat(cluster.read(emptied)).hasSize(commands).isEqualTo(cluster.read(leader));
+      } finally {
+        released.complete(true);
+        CodeInjectionForTesting.remove(CHUNK_ARRIVES);
+      }
+      assertThat(offeredByTerm.asMap().values())
+          .allSatisfy(indexes -> assertThat(indexes).hasSize(1));
+      long sent = Collections.min(offeredByTerm.values());
+
+      burst(cluster, leader);
+      File group = cluster.disk(leader).resolve("raft/fence").toFile();
+      Cluster.await("two snapshots", () -> new File(group, "snapshots").list().length == 2);
+      Cluster.await("a purge", () -> firstEntry(group) > sent);
+    }
+  }
+
+  private boolean arrives(Object request) {
+    var install = (InstallSnapshotRequestProto) request;
+    var chunk = install.getSnapshotChunk();
+    if (chunk.getRequestIndex() == 0) {
+      return true;
+    }
+    offeredByTerm.put(install.getLeaderTerm(), chunk.getTermIndex().getIndex());
+    stalled.complete(true);
+    return released.join();
+  }
+
+  /** Fills two segments of the log, and makes four snapshots. */
+  private void burst(Cluster cluster, int leader) throws InterruptedException {
+    for (int i = 0; i < COMMANDS_A_BURST; i++) {
+      cluster.commit(leader, commands++ + "x".repeat(4 << 20));
+    }
+  }
+
+  private static long firstEntry(File group) {
+    return Streams.stream(fileTraverser().breadthFirst(new File(group, "log")))
+        .map(File::getName)
+        .filter(name -> name.startsWith("log_"))
+        .mapToLong(name -> Long.parseLong(name.replaceAll("^\\D+(\\d+).*", "$1")))
+        .min()
+        .orElseThrow();
+  }
+}
