@@ -12,6 +12,8 @@ import java.net.ServerSocket;
  */
 final class PortLane {
   private static final int PORTS = 500;
+  private static final int FIRST = Integer.getInteger("system.firstPort", Ports.SEARCH_FROM);
+  private static final int END = FIRST + Ports.SEARCH_TO - Ports.SEARCH_FROM;
   private static final ServerSocket HELD = claim();
 
   private PortLane() {}
@@ -21,7 +23,7 @@ final class PortLane {
   }
 
   private static ServerSocket claim() {
-    for (int first = Ports.SEARCH_FROM; first < Ports.SEARCH_TO; first += PORTS) {
+    for (int first = FIRST; first < END; first += PORTS) {
       try {
         return new ServerSocket(first, 1, InetAddress.getLoopbackAddress());
       } catch (IOException taken) {
