@@ -422,6 +422,15 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Hold"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/holds/counts:
+    get:
+      operationId: countHolds
+      tags: [authority]
+      summary: "How many holds and held requests are in force, and whether they await confirmation"
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/HoldCounts"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/holds/{id}:
     get:
       operationId: getHold
@@ -439,17 +448,7 @@ paths:
       summary: "After a recovery, say that the holds are right, so that erasures can go on"
       security: [{token: [operator]}]
       responses:
-        "200":
-          description: Done
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [holds, held_requests]
-                additionalProperties: false
-                properties:
-                  holds: {type: integer}
-                  held_requests: {type: integer}
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/HoldCounts"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/holds/{id}/lift:
     post:
@@ -1193,6 +1192,14 @@ components:
         checked_at: {type: [string, "null"], format: date-time}
         node: {type: [string, "null"]}
         error: {type: [string, "null"]}
+    HoldCounts:
+      type: object
+      required: [holds, held_requests, confirmed]
+      additionalProperties: false
+      properties:
+        holds: {type: integer}
+        held_requests: {type: integer}
+        confirmed: {type: boolean, description: "False from a recovery until confirmHolds; nobody is erased meanwhile"}
     Hold:
       type: object
       required: [id, subject, reason, state, placed_by, placed_at, expires_at, ended_by, ended_at]

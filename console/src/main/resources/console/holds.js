@@ -1,8 +1,10 @@
 import { get, post } from "./api.js";
-import { endOfDay, moment, relative, words } from "./format.js";
+import { h, update } from "./dom.js";
+import { endOfDay, moment, number, relative, words } from "./format.js";
 import { button, confirmation, form, input, select, submit, toast } from "./forms.js";
 import { remoteList, searchForm } from "./lists.js";
-import { badge, card, code, column, heading, muted, stack, table } from "./widgets.js";
+import { live } from "./live.js";
+import { badge, card, code, column, heading, muted, notice, row, stack, table } from "./widgets.js";
 
 export function holdsPage({ query, signal, operator }) {
   const { element, refresh } = remoteList({
@@ -45,7 +47,54 @@ export function holdsPage({ query, signal, operator }) {
       query.state,
     ),
   );
-  return stack(heading("Legal holds"), operator && placing, card(null, search, element));
+  return stack(
+    heading("Legal holds"),
+    recoveryNotice(signal, operator),
+    operator && placing,
+    card(null, search, element),
+  );
+}
+
+/** Empty, except between a recovery of the authority and the confirmation of its holds. */
+function recoveryNotice(signal, operator) {
+  const element = h("div", { hidden: true });
+  const refresh = live({
+    signal,
+    pauseMs: 3000,
+    load: () => get("/v1/holds/counts"),
+    show: ({ confirmed }) => {
+      element.hidden = confirmed;
+      update(
+        element,
+        !confirmed &&
+          notice(
+            "warn",
+            stack(
+              h(
+                "p",
+                null,
+                "The authority was recovered and may have lost holds. Nobody is erased until an operator confirms them. First place each missing hold again, and cancel again each request that was withdrawn.",
+              ),
+              row(
+                h("a", { href: "#/erasures?state=held" }, "Held requests"),
+                operator && button("Confirm holds…", () => confirmHolds(refresh)),
+              ),
+            ),
+          ),
+      );
+    },
+  });
+  return element;
+}
+
+async function confirmHolds(refresh) {
+  const { holds, held_requests } = await get("/v1/holds/counts");
+  const text = `Holds in force: ${number(holds)}. Held requests: ${number(held_requests)}. Erasures are accepted from now on. A subject whose hold is missing can be erased, and that cannot be undone.`;
+  if (!(await confirmation({ title: "Is every hold in force?", text, verb: "Confirm holds" })))
+    return;
+  await post("/v1/holds/confirm");
+  toast("plain", "Confirmed the holds. Erasures are accepted.");
+  await refresh();
 }
 
 export function holdsTable(holds, operator, refresh) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
 /** Recovery, back-up and restore of the authority, with the operator's commands. */
 class AuthorityRecoveryTest {
@@ -139,6 +140,34 @@ class AuthorityRecoveryTest {
     cluster.awaitComplete(cluster.erase("cy"));
     cluster.awaitCount(LEDGER, "ann", 1);
     cluster.awaitCount(LEDGER, "bo", 1);
+  }
+
+  @Test
+  void theHoldsCanBeConfirmedInTheConsole(@TempDir Path profile) throws IOException {
+    try (Browser browser = new Browser(profile)) {
+      hold("ann");
+      String backup = backup();
+      wipeAuthority();
+      run(0, "restore", "authority-0", "--from", backup);
+
+      browser.open(cluster.layout.spec("authority-0").http() + "/console/#/holds");
+      browser.fill("Token", cluster.tokens.auditor() + Keys.ENTER);
+      browser.awaitText("Nobody is erased until");
+      assertThat(browser.text()).doesNotContain("Confirm holds");
+      browser.press("Sign out");
+      browser.fill("Token", cluster.tokens.operator() + Keys.ENTER);
+      browser.awaitText("Nobody is erased until", "Case 7");
+      browser.screenshot("holds-unconfirmed");
+
+      browser.press("Confirm holds…");
+      browser.awaitText("Holds in force: 1.");
+      cluster.operate("POST", "/v1/erasures", Map.of("subject", "bo")).expect(409);
+      browser.press("Confirm holds");
+      soon().until(() -> !browser.text().contains("Nobody is erased until"));
+      cluster.awaitComplete(cluster.erase("bo"));
+      has(Iterables.getOnlyElement(events("holds_confirmed")), "by", "operator");
+      assertThat(browser.errors()).isEmpty();
+    }
   }
 
   @Test

@@ -131,6 +131,7 @@ class OpenApiTest {
     String hold = post("/v1/holds", Map.of("subject", "cy", "reason", "Case 7"), 201).text("id");
     String request = post("/v1/erasures", Map.of("subject", "cy"), 423).text("id");
     post("/v1/erasures/batch", Map.of("subjects", List.of("cy", "bob")), 207);
+    get("/v1/holds/counts");
     get("/v1/holds", "/v1/holds/" + hold, "/v1/erasures/" + request, "/v1/erasures");
     post("/v1/erasures/" + request + "/cancel", Map.of(), 200);
     post("/v1/holds/confirm", Map.of(), 200);

@@ -29,7 +29,8 @@ final class HoldRoutes {
 
   record Request(@Nullable String subject, @Nullable String reason, @Nullable String expiresAt) {}
 
-  record Confirmed(long holds, long heldRequests) {}
+  /** {@code confirmed} is false from a recovery until an operator confirms the holds. */
+  record Counts(long holds, long heldRequests, boolean confirmed) {}
 
   HoldRoutes(Authority authority) {
     this.authority = authority;
@@ -39,6 +40,7 @@ final class HoldRoutes {
   void addTo(Routes routes) {
     routes.post("/v1/holds", this::place, Role.OPERATOR);
     routes.get("/v1/holds", this::list, Calls.READERS);
+    routes.get("/v1/holds/counts", this::counts, Calls.READERS);
     routes.get(
         "/v1/holds/{id}", context -> Bodies.write(context, find(id(context))), Calls.READERS);
     routes.post("/v1/holds/confirm", this::confirm, Role.OPERATOR);
@@ -74,8 +76,14 @@ final class HoldRoutes {
 
   private void confirm(Context context) {
     change(context, Control.newBuilder().setConfirmHolds(true));
-    HoldBook.Numbers now = Calls.await(controls.read(view -> view.controls().holds().numbers()));
-    Bodies.write(context, new Confirmed(now.active().size(), now.waiting().size()));
+    counts(context);
+  }
+
+  private void counts(Context context) {
+    HoldBook book = Calls.await(controls.read(view -> view.controls().holds()));
+    HoldBook.Numbers now = book.numbers();
+    Bodies.write(
+        context, new Counts(now.active().size(), now.waiting().size(), !book.unconfirmed()));
   }
 
   private void list(Context context) {

@@ -33,7 +33,7 @@ final class HoldLedger {
   static final int HOLDS_PER_SUBJECT = 100;
   static final String UNCONFIRMED =
       "The authority was recovered and may have lost legal holds, so it erases nobody. Check the"
-          + " holds, run \"cenotaph hold confirm\", and ask again";
+          + " holds, confirm them in the console or with \"cenotaph hold confirm\", and ask again";
   private static final int MAX_ACTIVE = 100_000;
   private static final int EXPIRIES_PER_COMMAND = 1000;
 
