@@ -1,12 +1,12 @@
 package dev.cenotaph.engines.kv;
 
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTION_BEGIN;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_FLUSH_COMPLETED;
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.participant.Throttle;
-import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
@@ -14,43 +14,35 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompactionReason;
+import org.rocksdb.FlushJobInfo;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationInfo;
-import org.rocksdb.TableFileCreationReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Paces compactions by resting their threads before each file: a purge's rewrite by its throttle,
- * and the merges of a staged table by a {@link MergePace}. RocksDB's own rate limiter has one rate
- * for both.
+ * Rewrites a whole table at a throttle's pace, by resting that compaction's thread before each
+ * file. The {@link MergePace}, which it keeps up to date, is lifted between those rests.
  */
 final class Compactor extends AbstractEventListener {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-  private static final int NOT_BEGUN = -1;
-  private static final Duration NAP = Duration.ofMillis(250);
 
-  private record Rewrite(CompactRangeOptions options, Throttle throttle) {}
+  private record Job(Table table, CompactRangeOptions options, Throttle throttle) {}
 
-  private final MergePace pace = new MergePace(System::nanoTime);
-  private volatile @Nullable Table paced;
-  private volatile @Nullable Rewrite rewrite;
-  private volatile int rewriteId = NOT_BEGUN;
+  private final MergePace pace;
+  private volatile @Nullable Job job;
+  private volatile int jobId = -1;
 
-  Compactor() {
-    super(ON_COMPACTION_BEGIN, ON_TABLE_FILE_CREATION_STARTED, ON_TABLE_FILE_CREATED);
-  }
-
-  /** The table must be the only one that is written. */
-  void paceMerges(Table table) {
-    paced = table;
-  }
-
-  /** Returns once no merge will touch the table again, so that it can be closed. */
-  synchronized void stopPacing() {
-    paced = null;
+  Compactor(MergePace pace) {
+    super(
+        ON_FLUSH_COMPLETED,
+        ON_COMPACTION_BEGIN,
+        ON_COMPACTION_COMPLETED,
+        ON_TABLE_FILE_CREATION_STARTED,
+        ON_TABLE_FILE_CREATED);
+    this.pace = pace;
   }
 
   /** One thread at a time may call. */
@@ -60,11 +52,11 @@ final class Compactor extends AbstractEventListener {
       options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       // A compaction sees a later cancellation only if the flag was set, either way, at its start.
       options.setCanceled(false);
+      job = new Job(table, options, throttle);
       try {
-        rewriteId = NOT_BEGUN;
-        rewrite = new Rewrite(options, throttle);
+        pace.lift(true);
         // It can begin only while no merge runs, and paced merges may follow each other for ever.
-        if (paced != null) {
+        if (pace.follows(table)) {
           table.abortMerges();
         }
         table.compact(options);
@@ -74,18 +66,30 @@ final class Compactor extends AbstractEventListener {
         }
         throw e;
       } finally {
-        rewrite = null;
-        resumeMerges();
+        job = null;
+        pace.lift(false);
+        resumeMerges(table);
       }
     }
   }
 
   @Override
+  public void onFlushCompleted(RocksDB db, FlushJobInfo info) {
+    pace.update();
+  }
+
+  @Override
+  public void onCompactionCompleted(RocksDB db, CompactionJobInfo info) {
+    pace.update();
+  }
+
+  @Override
   public void onCompactionBegin(RocksDB db, CompactionJobInfo info) {
-    if (rewrite != null && info.compactionReason() == CompactionReason.kManualCompaction) {
-      rewriteId = info.jobId();
+    Job current = job;
+    if (current != null && info.compactionReason() == CompactionReason.kManualCompaction) {
+      jobId = info.jobId();
       try {
-        resumeMerges();
+        resumeMerges(current.table());
       } catch (RocksDBException e) {
         LOG.warn("Merges must wait for the end of the purge: {}", e.toString());
       }
@@ -94,39 +98,28 @@ final class Compactor extends AbstractEventListener {
 
   @Override
   public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
-    Rewrite current = rewrite;
-    if (current != null && file.getJobId() == rewriteId) {
+    Job current = job;
+    if (current != null && file.getJobId() == jobId) {
+      pace.lift(false);
       try {
         current.throttle().rest();
       } catch (CancellationException e) {
         current.options().setCanceled(true);
       }
-    } else if (file.getReason() == TableFileCreationReason.COMPACTION) {
-      while (mergeMustWait()) {
-        Uninterruptibles.sleepUninterruptibly(NAP);
-      }
+      pace.lift(true);
     }
   }
 
   @Override
   public void onTableFileCreated(TableFileCreationInfo file) {
-    Rewrite current = rewrite;
-    if (current != null && file.getJobId() == rewriteId) {
+    Job current = job;
+    if (current != null && file.getJobId() == jobId) {
       current.throttle().wrote(file.getFileSize());
-    } else if (file.getReason() == TableFileCreationReason.COMPACTION) {
-      pace.wrote(file.getFileSize());
     }
   }
 
-  private synchronized boolean mergeMustWait() {
-    Table table = paced;
-    boolean aborting = rewrite != null && rewriteId == NOT_BEGUN;
-    return table != null && !aborting && pace.isAhead(table.runs());
-  }
-
-  private void resumeMerges() throws RocksDBException {
-    Table table = paced;
-    if (table != null) {
+  private void resumeMerges(Table table) throws RocksDBException {
+    if (pace.follows(table)) {
       table.resumeMerges();
     }
   }

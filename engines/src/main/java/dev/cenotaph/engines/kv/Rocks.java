@@ -79,7 +79,7 @@ public final class Rocks implements AutoCloseable {
       throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
     }
     if (families.get(0).layout() == Layout.STAGED) {
-      tuning.compactor.paceMerges(table(families.get(0)));
+      tuning.pace.follow(table(families.get(0)));
     }
   }
 
@@ -162,7 +162,7 @@ public final class Rocks implements AutoCloseable {
     try {
       if (!closed) {
         closed = true;
-        tuning.compactor.stopPacing();
+        tuning.pace.follow(null);
         handles.forEach(ColumnFamilyHandle::close);
         db.close();
         tuning.close();

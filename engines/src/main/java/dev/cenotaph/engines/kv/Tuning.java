@@ -55,13 +55,17 @@ final class Tuning implements AutoCloseable {
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
-  final Compactor compactor = own(new Compactor());
+  final MergePace pace = new MergePace();
+  final Compactor compactor = own(new Compactor(pace));
 
   final DBOptions database =
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
           .setListeners(List.of(compactor))
+          .setRateLimiter(own(pace.limiter))
+          // The usual default, which a limiter's rate would otherwise replace.
+          .setDelayedWriteRate(16 * MIB)
           .setSstFileManager(own(slowDeletion()))
           .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
@@ -114,7 +118,6 @@ final class Tuning implements AutoCloseable {
   private void tiered(ColumnFamilyOptions options) {
     options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        // A run needs a level of its own to be written as several files, between which it can rest.
         .setNumLevels(48)
         .setCompressionOptions(own(new CompressionOptions()).setLevel(-LZ4_ACCELERATION))
         .setTargetFileSizeBase(32 * MIB);

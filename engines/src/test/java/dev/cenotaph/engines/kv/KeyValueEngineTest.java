@@ -139,7 +139,7 @@ class KeyValueEngineTest extends RowEngineContract {
 
   @Test
   @Timeout(120)
-  void purgeOvertakesAMergeThatIsRestingAndMergesGoOnAfterwards() throws Exception {
+  void purgeOvertakesAPacedMergeAndMergesGoOnAfterwards() throws Exception {
     try (RowEngine engine = open(data)) {
       engine.apply(List.of(put(1, "ann", 1, "k", "text")));
       flushRuns(engine, MergePace.MERGED_RUNS, 5000);

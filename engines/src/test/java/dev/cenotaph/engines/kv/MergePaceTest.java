@@ -2,36 +2,37 @@ package dev.cenotaph.engines.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RateLimiter;
 
 class MergePaceTest {
-  private static final long FILE_BYTES = 60 << 20;
-
-  private long nanos;
-  private final MergePace pace = new MergePace(() -> nanos);
+  private static final long MIB = 1 << 20;
 
   @Test
-  void waitHalvesWithEveryFiveRuns() {
-    assertThat(waitMs(10)).isBetween(10_000, 10_001);
-    assertThat(waitMs(15)).isBetween(5000, 5001);
-    assertThat(waitMs(60)).isBetween(9, 11);
+  void rateDoublesWithEveryFiveRunsUpToFullSpeed() {
+    assertThat(MergePace.bytesPerSecond(0)).isEqualTo(6 * MIB);
+    assertThat(MergePace.bytesPerSecond(20)).isEqualTo(24 * MIB);
+    assertThat(MergePace.bytesPerSecond(5000)).isEqualTo(1024 * MIB);
   }
 
   @Test
-  void idleTimeBuysNoBurst() {
-    nanos += TimeUnit.HOURS.toNanos(1);
-    assertThat(pace.isAhead(10)).isFalse();
-
-    assertThat(waitMs(10)).isBetween(10_000, 10_001);
-  }
-
-  private int waitMs(int runs) {
-    pace.wrote(FILE_BYTES);
-    int ms = 0;
-    for (; pace.isAhead(runs); ms++) {
-      nanos += TimeUnit.MILLISECONDS.toNanos(1);
+  void onlyAFollowedTableIsPacedAndNotWhileLifted(@TempDir Path data) throws IOException {
+    Rocks.Family rows = new Rocks.Family("rows", Rocks.Layout.STAGED);
+    try (Rocks rocks = new Rocks(data, List.of(rows))) {
+      MergePace pace = new MergePace();
+      try (RateLimiter limiter = pace.limiter) {
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(1024 * MIB);
+        pace.follow(rocks.table(rows));
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(6 * MIB);
+        pace.lift(true);
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(1024 * MIB);
+        pace.lift(false);
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(6 * MIB);
+      }
     }
-    return ms;
   }
 }
