@@ -83,6 +83,30 @@ On the default cluster of 17 nodes, with 50,000 erasures and no rows, on a share
 Refusing is not enough: an authority on old disks goes on acknowledging erasures, and the operator would have no way
 forward but to wipe it, forgetting those. `--overrule` gives up a copy's positions but erases its subjects again.
 
+## Old disks that lack no fence
+
+If a majority of the disks is copied back by hand, and nobody was erased since the copy, no store says `diverged`. Holds,
+confirmations and audit events are gone unnoticed. We asked whether the stores could notice that too, and built nothing.
+This is reasoning; no option was tried.
+
+A store can judge fences because it holds them: their hash tells a log that has grown again from the one that it knew, at
+any later time. It holds nothing else of the authority's, so it would have to remember a mark.
+
+| The store remembers | Why not |
+|---|---|
+| The highest log index, or the revision | Both are used again. An election adds to the fence group's log, each start of a store to its revision, and each signed checkpoint and spooled refusal to the audit log. The shortfall heals by itself, and a small one heals before anybody asks. |
+| Term and index | The first election on the old disks raises the term, which outranks every mark of the copy's term. |
+| A random id for each term, with the index | Exact, as PostgreSQL's timelines are. But both groups must keep every term's id and end for good, and each store a synced file, so three stored formats change. It also comes too late, as below. |
+| Term and index, as a floor for the start-up gate | Exact and needs no history, since nothing is committed behind the gate. But it works only if a store's mark arrives before the gate opens. Waiting for every store lets a dead one block each start of the authority, and waiting a while rests on a clock. One wrong mark would also keep the authority down. |
+
+The harm of a lost hold is an erasure, and the authority acknowledges that without asking any store. An app that has been
+retrying through the outage is served in the first moments, so a verdict that follows the opening cannot prevent it. No
+mark covers a hold placed just before the disks were swapped, either, unless placing one waits for the stores.
+
+So the cheap checks miss the very case that they are for, while making a hand copy look safe. The manual says not to make
+one. `restore` assumes that holds and confirmations are lost, and is safe without knowing. If this is taken up, the gate's
+floor is the place to start, and `startup.pml` must model it first.
+
 ## What the system tests found
 
 - Stores that the state lacked were first registered after the fences were added. With no disk and no backup left, a

@@ -20,7 +20,8 @@ code and gRPC 1.85.1's source were not opened: those rows rest on their document
 Cutting the open segment can also drop synced entries after a damaged one. That is an old disk, which the start-up gate
 already bears. Retrying the interrupted sync was rejected, because the interrupt's exception hides a real one.
 
-One limit was documented and left: a snapshot is deleted two snapshots later, even while it is being sent.
+One limit was left at the time: a snapshot was deleted two snapshots later, even while it was being sent.
+`slow-transfers.md` has the fix.
 
 ## What matched
 

@@ -30,7 +30,7 @@ These come from reading its source; only the last was seen to happen.
 | Composed appends | Entries reach the log on another thread after the term check, so a vote can come between. | Off, and one lock around votes and appends. |
 | Heartbeat with no previous entry | It commits entry 0 unchecked, which could wedge the loser of a cluster's first election. | Its commit index is cleared. |
 | Snapshot install | Nothing is synced, the swap is two renames, and the log is purged before the snapshot is loaded. | Synced before the swap, which is repaired at start. |
-| Purge | Up to the slowest member, so a dead one fills the disk; or up to the snapshot, so a slightly slow one needs all of it. | Up to the snapshot before the last. |
+| Purge | Up to the slowest member, so a dead one fills the disk; or up to the snapshot, so a slightly slow one needs all of it. | Up to the snapshot before the last, or further back for a member that is catching up (`slow-transfers.md`). |
 | Folders | Never synced (strace). | Synced at a new segment, term or vote. |
 
 `library-review.md` has what a second reading added, and why the metadata entries are now off.
