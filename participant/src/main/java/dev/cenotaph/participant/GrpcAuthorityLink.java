@@ -4,6 +4,7 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.HeadRequest;
@@ -15,17 +16,15 @@ import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
-import io.grpc.CallOptions;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCallStreamObserver;
-import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link AuthorityLink} over gRPC, with one connection and barrier stream for each member. */
 final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
-  private static final long CALL_DEADLINE_S = 10;
+  private static final Duration CALL_DEADLINE = Duration.ofSeconds(10);
   private static final long CLOSE_WAIT_MS = 200;
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -145,27 +144,7 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
       if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
         mayReconnect();
       }
-      CompletableFuture<R> answer = new CompletableFuture<>();
-      CallOptions options =
-          CallOptions.DEFAULT.withDeadlineAfter(CALL_DEADLINE_S, TimeUnit.SECONDS);
-      ClientCalls.asyncUnaryCall(
-          channel.newCall(method, options),
-          request,
-          new StreamObserver<R>() {
-            @Override
-            public void onNext(R reply) {
-              answer.complete(reply);
-            }
-
-            @Override
-            public void onError(Throwable error) {
-              answer.completeExceptionally(error);
-            }
-
-            @Override
-            public void onCompleted() {}
-          });
-      return answer;
+      return UnaryCalls.call(channel, method, request, CALL_DEADLINE);
     }
 
     private boolean mayReconnect() {

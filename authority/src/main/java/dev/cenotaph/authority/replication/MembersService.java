@@ -7,8 +7,8 @@ import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.Set;
@@ -62,16 +62,6 @@ final class MembersService extends MembersGrpc.MembersImplBase {
   }
 
   private static <T> void send(CompletableFuture<T> result, StreamObserver<T> reply) {
-    // Without a handler, answering a caller that has given up throws.
-    ((ServerCallStreamObserver<T>) reply).setOnCancelHandler(() -> {});
-    result.whenComplete(
-        (value, failure) -> {
-          if (failure == null) {
-            reply.onNext(value);
-            reply.onCompleted();
-          } else {
-            reply.onError(failure);
-          }
-        });
+    UnaryCalls.answer(result, reply, Status::fromThrowable);
   }
 }

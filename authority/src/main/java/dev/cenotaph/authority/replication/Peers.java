@@ -8,19 +8,16 @@ import dev.cenotaph.authority.replication.wire.MembersGrpc;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.rpc.Channels;
-import io.grpc.CallOptions;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.ConnectivityState;
-import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
-import io.grpc.stub.ClientCalls;
-import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Calls to the other members of one group. A group has its own connections, so that a storm of
@@ -84,27 +81,6 @@ final class Peers implements AutoCloseable {
 
   private static <Q, R> CompletableFuture<R> call(
       Peer peer, MethodDescriptor<Q, R> method, Q request) {
-    CompletableFuture<R> reply = new CompletableFuture<>();
-    StreamObserver<R> observer =
-        new StreamObserver<>() {
-          @Override
-          public void onNext(R value) {
-            reply.complete(value);
-          }
-
-          @Override
-          public void onError(Throwable failure) {
-            reply.completeExceptionally(failure);
-          }
-
-          @Override
-          public void onCompleted() {}
-        };
-    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(Deadlines.CALL_S, TimeUnit.SECONDS);
-    // In the caller's context, the call would be cancelled with whatever request it is serving.
-    Context.ROOT.run(
-        () ->
-            ClientCalls.asyncUnaryCall(peer.channel().newCall(method, options), request, observer));
-    return reply;
+    return UnaryCalls.call(peer.channel(), method, request, Duration.ofSeconds(Deadlines.CALL_S));
   }
 }

@@ -1,19 +1,15 @@
 package dev.cenotaph.authority.rpc;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.ManagedChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 
 /** Another authority node, over gRPC. */
 public final class RemotePeer implements Peer, AutoCloseable {
@@ -30,21 +26,9 @@ public final class RemotePeer implements Peer, AutoCloseable {
   @Override
   public CompletableFuture<Long> awaitApplied(long revision) {
     channel.resetConnectBackoff();
-    CompletableFuture<Long> applied = new CompletableFuture<>();
-    ListenableFuture<Revision> call =
-        PeerGrpc.newFutureStub(channel)
-            .withDeadlineAfter(DEADLINE)
-            .awaitApplied(Revision.newBuilder().setNumber(revision).build());
-    call.addListener(
-        () -> {
-          try {
-            applied.complete(requireNonNull(Futures.getDone(call)).getNumber());
-          } catch (ExecutionException e) {
-            applied.completeExceptionally(e.getCause());
-          }
-        },
-        Runnable::run);
-    return applied;
+    Revision wanted = Revision.newBuilder().setNumber(revision).build();
+    return UnaryCalls.call(channel, PeerGrpc.getAwaitAppliedMethod(), wanted, DEADLINE)
+        .thenApply(Revision::getNumber);
   }
 
   @Override

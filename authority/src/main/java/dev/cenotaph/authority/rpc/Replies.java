@@ -2,6 +2,7 @@ package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -14,15 +15,7 @@ final class Replies {
   private Replies() {}
 
   static <T> void send(CompletableFuture<T> result, StreamObserver<T> reply) {
-    result.whenComplete(
-        (value, failure) -> {
-          if (failure == null) {
-            reply.onNext(value);
-            reply.onCompleted();
-          } else {
-            reply.onError(status(failure).asRuntimeException());
-          }
-        });
+    UnaryCalls.answer(result, reply, Replies::status);
   }
 
   private static Status status(Throwable failure) {
