@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.replication;
 
+import dev.cenotaph.protocol.rpc.Callers;
 import java.util.Set;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -69,15 +69,7 @@ final class RaftDoor implements ServerInterceptor {
 
   private boolean fromMember(ServerCall<?, ?> call) {
     SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-    if (session == null) {
-      return true;
-    }
-    try {
-      String subject = session.getPeerPrincipal().getName();
-      return others.stream().anyMatch(member -> subject.equals("CN=" + member));
-    } catch (SSLPeerUnverifiedException e) {
-      return false;
-    }
+    return others.stream().anyMatch(member -> Callers.mayBe(session, member));
   }
 
   private boolean admits(Object request) {

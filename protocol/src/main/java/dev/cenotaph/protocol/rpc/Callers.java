@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies the caller of every gRPC call, and turns away those without a known token. */
 public final class Callers implements ServerInterceptor {
@@ -60,7 +61,9 @@ public final class Callers implements ServerInterceptor {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Grant caller = grants.authenticate(headers.get(AUTHORIZATION)).orElse(null);
-    if (caller == null || (caller.role() == Role.NODE && !certified(call, caller))) {
+    if (caller == null
+        || (caller.role() == Role.NODE
+            && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name()))) {
       call.close(
           caller == null
               ? NO_TOKEN
@@ -81,10 +84,10 @@ public final class Callers implements ServerInterceptor {
     return revocable.guard(Contexts.interceptCall(context, revocable, headers, next));
   }
 
-  private static boolean certified(ServerCall<?, ?> call, Grant node) {
-    SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+  /** Whether a connection has that node's certificate, or has no TLS at all. */
+  public static boolean mayBe(@Nullable SSLSession session, String node) {
     try {
-      return session == null || session.getPeerPrincipal().getName().equals("CN=" + node.name());
+      return session == null || session.getPeerPrincipal().getName().equals("CN=" + node);
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }
