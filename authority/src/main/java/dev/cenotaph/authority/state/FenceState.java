@@ -2,7 +2,6 @@ package dev.cenotaph.authority.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -16,16 +15,13 @@ import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
-import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
-import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecheckOrder;
@@ -34,10 +30,7 @@ import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Applies the fence group's commands, one at a time, in the same way on every node. A command's
@@ -49,13 +42,12 @@ public final class FenceState {
 
   private final FenceLog log;
   private final Records records;
-  private final List<NodeState> nodes = new ArrayList<>();
+  private final NodeLedger nodes;
   private final Orders orders;
   private final CustodyLedger custody;
   private final ControlLedger controls;
   private long rechecks;
   private Registry registry;
-  private ImmutableSortedMap<String, Integer> longestLeasesMs;
   private long revision;
   private Era era;
   private volatile View view;
@@ -79,8 +71,6 @@ public final class FenceState {
     custody = new CustodyLedger(records.custody(), orders, summary.getLapses());
     rechecks = summary.getRechecks();
     registry = new Registry(summary.getStoresList());
-    summary.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
-    longestLeasesMs = ImmutableSortedMap.copyOf(summary.getLongestLeasesMsMap());
     revision = summary.getRevision();
     era = new Era(summary.getRecovered());
     controls =
@@ -88,6 +78,7 @@ public final class FenceState {
             summary.getControls(),
             table,
             new ControlLedger.Host(log, orders, this::append, () -> ++revision));
+    nodes = new NodeLedger(summary, log, records, custody, controls.alerts());
     view = newView();
   }
 
@@ -101,14 +92,14 @@ public final class FenceState {
         .setFormat(FORMAT)
         .setRevision(revision)
         .setHead(log.head())
-        .putAllLongestLeasesMs(longestLeasesMs)
+        .putAllLongestLeasesMs(nodes.longestLeasesMs())
         .putAllDirectives(orders.byStore())
         .setLapses(custody.lapses())
         .setRechecks(rechecks)
         .setControls(controls.view().toMessage())
         .setRecovered(era.began())
         .addAllStores(registry.stores())
-        .addAllNodes(nodes.stream().map(NodeState::toMessage).toList())
+        .addAllNodes(nodes.states().stream().map(NodeState::toMessage).toList())
         .build();
   }
 
@@ -134,7 +125,7 @@ public final class FenceState {
       case ERASE ->
           controls.holds().unconfirmed()
               ? conflict(HoldLedger.UNCONFIRMED)
-              : new Intake(log, records, controls.holds(), change, intent).finish(this::append);
+              : new EraseJudge(log, records, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->
@@ -159,13 +150,13 @@ public final class FenceState {
   private Outcome.Builder reopen(SubjectChange change, Intent intent) {
     String subject = change.getSubject();
     long expected = change.getExpectedGeneration();
-    EraseResult now = Intake.present(log, subject);
+    EraseResult now = EraseJudge.present(log, subject);
     if (!Generations.isTombstone(expected) && now.getErasureId() == 0) {
       return conflict("The subject is not erased");
     }
     if (now.getGeneration() == expected) {
       List<String> pending =
-          new Completion(registry, nodes, records)
+          new Completion(registry, nodes.states(), records)
               .duties(now.getErasureId(), subject).stream()
                   .filter(Duty::pending)
                   .map(duty -> duty.store().getStore())
@@ -188,30 +179,13 @@ public final class FenceState {
   }
 
   private StartReply.Builder start(StartRequest request, long atMs) {
-    StartReply.Builder reply = StartReply.newBuilder().setHead(log.head());
     Member member = registry.member(request.getNode());
     if (member == null || member.store().hasRetired()) {
-      return reply.setStanding(Standing.UNREGISTERED);
+      return StartReply.newBuilder().setHead(log.head()).setStanding(Standing.UNREGISTERED);
     }
-    NodeState node = nodes.get(member.number());
-    reply.setEarlierLeaseMs(longestLeasesMs.getOrDefault(request.getNode(), 0));
-    boolean current = node.incarnation() > 0 && node.bootId() == request.getBootId();
-    if (!current && request.getReplaces() == node.incarnation()) {
-      node = custody.started(node.started(request.getBootId()), request, atMs);
-      nodes.set(member.number(), node);
-      if (request.getLeaseMs() > reply.getEarlierLeaseMs()) {
-        Map<String, Integer> longer = new TreeMap<>(longestLeasesMs);
-        longer.put(request.getNode(), request.getLeaseMs());
-        longestLeasesMs = ImmutableSortedMap.copyOf(longer);
-      }
-      revision++;
-      current = true;
-    }
-    return reply
-        .setStanding(current ? Standing.CURRENT : Standing.SUPERSEDED)
-        .setIncarnation(node.incarnation())
-        .setConfirmed(node.confirmed().toMessage())
-        .setCustody(node.kept().record())
+    return nodes
+        .start(member, request, atMs, () -> revision++)
+        .setHead(log.head())
         .setEra(era.number())
         .setRegisteredAt(Math.max(member.store().getRegistered().getPosition(), era.position()));
   }
@@ -224,35 +198,7 @@ public final class FenceState {
     if (era.follows(receipt.getFrom())) {
       return Standing.RECOVERED;
     }
-    NodeState node = nodes.get(member.number());
-    if (node.incarnation() == 0 || receipt.getFrom().getNumber() != node.incarnation()) {
-      return Standing.SUPERSEDED;
-    }
-    if (receipt.getSequence() > node.sequence()) {
-      // A claim about a position that does not exist yet must not count for a later erasure.
-      Positions logged = Positions.range(1, log.position());
-      receipt.getReportsList().stream()
-          .filter(report -> logged.contains(report.getPosition()))
-          .forEach(report -> records.addReport(member.number(), report));
-      Positions verified = Positions.from(receipt.getVerified()).intersect(logged);
-      Positions fresh = verified.minus(node.progress());
-      Verification.Builder verification =
-          Verification.newBuilder()
-              .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
-              .setIncarnation(node.incarnation())
-              .setRevision(revision);
-      fresh.forEachRange(
-          (first, last) ->
-              records.putVerification(member.number(), last, verification.setFirst(first).build()));
-      node = node.confirmed(receipt.getSequence(), atMs, fresh);
-      node = custody.verified(member, node, verified, verification.getAtMs());
-      for (Observation seen : receipt.getObservationsList()) {
-        node = custody.observed(member, node, seen);
-      }
-      controls.alerts().reported(member, node, receipt.getReportsList(), atMs);
-      nodes.set(member.number(), node);
-    }
-    return Standing.CURRENT;
+    return nodes.confirm(member, receipt, atMs, revision);
   }
 
   private Outcome.Builder register(Register request, Intent intent) {
@@ -263,11 +209,9 @@ public final class FenceState {
               Registration.newBuilder()
                   .setStore(request.getStore())
                   .setShards(request.getShards())
-                  .setFirstNode(nodes.size())
+                  .setFirstNode(nodes.add(request.getShards()))
                   .setRegistered(stamp(intent))
                   .build());
-      nodes.addAll(Collections.nCopies(request.getShards(), NodeState.NEW));
-
     } else if (known.hasRetired()) {
       return conflict("Store " + known.getStore() + " was retired; choose another name");
     } else if (known.getShards() != request.getShards()) {
@@ -326,15 +270,7 @@ public final class FenceState {
     registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
     era = new Era(stamp(intent));
     controls.recovered(intent, revision);
-    Era.seat(recover.getRunningList(), registry, nodes);
-    for (Registration store : registry.active().toList()) {
-      nodes
-          .subList(store.getFirstNode(), store.getFirstNode() + store.getShards())
-          .replaceAll(node -> custody.recovered(node, log.position(), intent.getAtMs()));
-    }
-    Map<String, Integer> leases = new TreeMap<>(longestLeasesMs);
-    recover.getLeasesMsMap().forEach((node, leaseMs) -> leases.merge(node, leaseMs, Math::max));
-    longestLeasesMs = ImmutableSortedMap.copyOf(leases);
+    nodes.recovered(recover, registry, intent.getAtMs());
     return Outcome.newBuilder();
   }
 
@@ -350,8 +286,8 @@ public final class FenceState {
     return new View(
         revision,
         log,
-        new Completion(registry, List.copyOf(nodes), records),
-        longestLeasesMs,
+        new Completion(registry, nodes.states(), records),
+        nodes.longestLeasesMs(),
         orders.byStore(),
         custody.lapses(),
         era,

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** Judges one request to erase: each subject gets a tombstone, has one already, or is held. */
-final class Intake {
+final class EraseJudge {
   private final FenceLog log;
   private final Records records;
   private final HoldLedger holds;
@@ -30,7 +30,7 @@ final class Intake {
   /** Spares a large call that is repeated a look-up for each subject. */
   private Positions madeEarlier = Positions.NONE;
 
-  Intake(FenceLog log, Records records, HoldLedger holds, Change change, Intent who) {
+  EraseJudge(FenceLog log, Records records, HoldLedger holds, Change change, Intent who) {
     this.log = log;
     this.records = records;
     this.holds = holds;

@@ -1,0 +1,129 @@
+package dev.cenotaph.authority.state;
+
+import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Summary;
+import dev.cenotaph.authority.state.v1.Verification;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The part of the {@link FenceState} that store nodes' starts and receipts change: each node's
+ * incarnation, progress and longest lease. Its callers have found the node to be in service.
+ */
+final class NodeLedger {
+  private final FenceLog log;
+  private final Records records;
+  private final CustodyLedger custody;
+  private final AlertLedger alerts;
+  private final List<NodeState> nodes = new ArrayList<>();
+  private ImmutableSortedMap<String, Integer> longestLeasesMs;
+
+  NodeLedger(
+      Summary saved, FenceLog log, Records records, CustodyLedger custody, AlertLedger alerts) {
+    this.log = log;
+    this.records = records;
+    this.custody = custody;
+    this.alerts = alerts;
+    saved.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
+    longestLeasesMs = ImmutableSortedMap.copyOf(saved.getLongestLeasesMsMap());
+  }
+
+  /** A copy, in the order of the nodes' numbers. */
+  List<NodeState> states() {
+    return List.copyOf(nodes);
+  }
+
+  ImmutableSortedMap<String, Integer> longestLeasesMs() {
+    return longestLeasesMs;
+  }
+
+  /** Adds a new store's nodes, and gives the number of the first. */
+  int add(int shards) {
+    int first = nodes.size();
+    nodes.addAll(Collections.nCopies(shards, NodeState.NEW));
+    return first;
+  }
+
+  /** Runs {@code incarnated} if this makes a new incarnation. */
+  StartReply.Builder start(Member member, StartRequest request, long atMs, Runnable incarnated) {
+    NodeState node = nodes.get(member.number());
+    int earlierLeaseMs = longestLeasesMs.getOrDefault(request.getNode(), 0);
+    boolean current = node.incarnation() > 0 && node.bootId() == request.getBootId();
+    if (!current && request.getReplaces() == node.incarnation()) {
+      node = custody.started(node.started(request.getBootId()), request, atMs);
+      nodes.set(member.number(), node);
+      if (request.getLeaseMs() > earlierLeaseMs) {
+        lengthen(Map.of(request.getNode(), request.getLeaseMs()));
+      }
+      incarnated.run();
+      current = true;
+    }
+    return StartReply.newBuilder()
+        .setStanding(current ? Standing.CURRENT : Standing.SUPERSEDED)
+        .setIncarnation(node.incarnation())
+        .setEarlierLeaseMs(earlierLeaseMs)
+        .setConfirmed(node.confirmed().toMessage())
+        .setCustody(node.kept().record());
+  }
+
+  Standing confirm(Member member, Receipt receipt, long atMs, long revision) {
+    NodeState node = nodes.get(member.number());
+    if (node.incarnation() == 0 || receipt.getFrom().getNumber() != node.incarnation()) {
+      return Standing.SUPERSEDED;
+    }
+    if (receipt.getSequence() > node.sequence()) {
+      // A claim about a position that does not exist yet must not count for a later erasure.
+      Positions logged = Positions.range(1, log.position());
+      receipt.getReportsList().stream()
+          .filter(report -> logged.contains(report.getPosition()))
+          .forEach(report -> records.addReport(member.number(), report));
+      Positions verified = Positions.from(receipt.getVerified()).intersect(logged);
+      Positions fresh = verified.minus(node.progress());
+      Verification.Builder verification =
+          Verification.newBuilder()
+              .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
+              .setIncarnation(node.incarnation())
+              .setRevision(revision);
+      fresh.forEachRange(
+          (first, last) ->
+              records.putVerification(member.number(), last, verification.setFirst(first).build()));
+      node = node.confirmed(receipt.getSequence(), atMs, fresh);
+      node = custody.verified(member, node, verified, verification.getAtMs());
+      for (Observation seen : receipt.getObservationsList()) {
+        node = custody.observed(member, node, seen);
+      }
+      alerts.reported(member, node, receipt.getReportsList(), atMs);
+      nodes.set(member.number(), node);
+    }
+    return Standing.CURRENT;
+  }
+
+  void recovered(Recover recover, Registry registry, long atMs) {
+    Era.seat(recover.getRunningList(), registry, nodes);
+    for (Registration store : registry.active().toList()) {
+      nodes
+          .subList(store.getFirstNode(), store.getFirstNode() + store.getShards())
+          .replaceAll(node -> custody.recovered(node, log.position(), atMs));
+    }
+    lengthen(recover.getLeasesMsMap());
+  }
+
+  private void lengthen(Map<String, Integer> leasesMs) {
+    Map<String, Integer> longer = new TreeMap<>(longestLeasesMs);
+    leasesMs.forEach((node, leaseMs) -> longer.merge(node, leaseMs, Math::max));
+    longestLeasesMs = ImmutableSortedMap.copyOf(longer);
+  }
+}
