@@ -37,7 +37,7 @@ final class SweepPass {
   private record Swept(long[] removed, long nanos) {}
 
   private final Tools tools;
-  private final Worker checker;
+  private final Worker verifyWorker;
   private final Loop loop;
   private final List<Sweep> sweeps;
   private final Supplier<Positions> progress;
@@ -46,16 +46,16 @@ final class SweepPass {
 
   SweepPass(
       Tools tools,
-      Worker checker,
+      Worker verifyWorker,
       List<Sweep> sweeps,
       Supplier<Positions> progress,
       Runnable finished) {
     this.tools = tools;
-    this.checker = checker;
+    this.verifyWorker = verifyWorker;
     this.sweeps = sweeps;
     this.progress = progress;
     this.finished = finished;
-    loop = checker.home();
+    loop = verifyWorker.home();
   }
 
   void start() {
@@ -136,7 +136,7 @@ final class SweepPass {
       finished.run();
       return;
     }
-    checker.call(
+    verifyWorker.call(
         () -> checked(tools.verifier.count(targets(part)), part),
         rows -> {
           for (int i = 0; i < rows.length; i++) {

@@ -48,7 +48,7 @@ final class Member implements Group, AutoCloseable {
   private final ScheduledExecutorService timer;
 
   private volatile @Nullable RatisServer server;
-  private volatile @Nullable Admission admission;
+  private volatile @Nullable StartupDriver startup;
   private volatile boolean caughtUp;
   private volatile boolean leaderSeen;
   private volatile boolean closing;
@@ -65,8 +65,8 @@ final class Member implements Group, AutoCloseable {
   void start() throws IOException {
     RatisServer started = RatisServer.start(seat, machine, gate, applied);
     server = started;
-    Admission polling = new Admission(seat, gate, started, peers, bootId);
-    admission = polling;
+    StartupDriver polling = new StartupDriver(seat, gate, started, peers, bootId);
+    startup = polling;
     every(TICK_MS, () -> tick(started, polling));
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
   }
@@ -96,7 +96,7 @@ final class Member implements Group, AutoCloseable {
   }
 
   boolean started() {
-    return admission != null;
+    return startup != null;
   }
 
   boolean polled() {
@@ -104,7 +104,7 @@ final class Member implements Group, AutoCloseable {
   }
 
   void admit(LogPosition recovered) {
-    requireNonNull(admission).admit(recovered);
+    requireNonNull(startup).admit(recovered);
   }
 
   void saveTo(Path raft) throws IOException {
@@ -173,12 +173,12 @@ final class Member implements Group, AutoCloseable {
         : peers.commit(leader, command);
   }
 
-  private void tick(RatisServer running, Admission admission) throws IOException {
+  private void tick(RatisServer running, StartupDriver startup) throws IOException {
     if (!running.alive()) {
       throw new IOException("Ratis closed its server or its log");
     }
     peers.redial();
-    admission.step();
+    startup.step();
     submissions.retry();
     readIndex.retry();
     applied.forgetExpired();

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Does the polling that the {@link StartupGate} needs, and has Ratis act on its decisions. */
-final class Admission {
-  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+final class StartupDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(StartupDriver.class);
   private static final int STEPS_PER_POLL = 3;
   private static final int STEPS_PER_WARNING = 400;
 
@@ -31,7 +31,7 @@ final class Admission {
   private long steps;
   private boolean standing;
 
-  Admission(Seat seat, StartupGate gate, RatisServer server, Peers peers, long bootId) {
+  StartupDriver(Seat seat, StartupGate gate, RatisServer server, Peers peers, long bootId) {
     this.bootId = bootId;
     this.seat = seat;
     this.gate = gate;
@@ -76,7 +76,7 @@ final class Admission {
     Poll poll = gate.beginPoll(lastAtStart);
     Polls.decide(
             peers.pollAll(PollRequest.newBuilder().setBootId(bootId)),
-            heard -> gate.floorOf(poll, heard.stream().map(Admission::report).toList()))
+            heard -> gate.floorOf(poll, heard.stream().map(StartupDriver::report).toList()))
         .thenAccept(floor -> floor.ifPresent(any -> found.set(floor)));
   }
 
