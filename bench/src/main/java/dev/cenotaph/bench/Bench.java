@@ -3,12 +3,12 @@ package dev.cenotaph.bench;
 import com.google.common.base.Throwables;
 import dev.cenotaph.bench.check.Checker;
 import dev.cenotaph.bench.check.Findings;
-import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.history.Manifest;
 import dev.cenotaph.bench.load.Clients;
 import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.ExitGuard;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -121,7 +121,7 @@ public final class Bench {
     }
     site.release();
     if (!keep) {
-      Io.run(() -> Folders.delete(site.folder()));
+      Io.run(() -> FileTrees.delete(site.folder()));
     }
   }
 }

@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.config.StoreKind;
-import dev.cenotaph.store.data.Folders;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -192,7 +192,7 @@ class RecoveryTest {
     node.close();
     copy(node.layout().writes(), dir.resolve("good"));
     delete(node.layout().data());
-    for (Path file : Folders.walk(node.layout().writes())) {
+    for (Path file : FileTrees.walk(node.layout().writes())) {
       if (file.toString().endsWith(".log")) {
         String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
         Files.writeString(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Page;
@@ -25,7 +26,6 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
-import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
 import io.grpc.Server;
@@ -253,7 +253,7 @@ final class TestNode implements AutoCloseable {
     if (Files.exists(to)) {
       delete(to);
     }
-    for (Path path : Folders.walk(from)) {
+    for (Path path : FileTrees.walk(from)) {
       Files.copy(path, to.resolve(from.relativize(path)));
     }
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.BufferedInputStream;
@@ -10,7 +11,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -71,8 +71,9 @@ final class Archive {
 
   /** Closing Ratis's lock file, even after a read, would release a running node's lock on it. */
   private static List<Path> files(Path raft) throws IOException {
-    try (Stream<Path> paths = Files.walk(raft)) {
-      return paths.filter(Files::isRegularFile).filter(p -> !p.endsWith("in_use.lock")).toList();
-    }
+    return FileTrees.walk(raft).stream()
+        .filter(Files::isRegularFile)
+        .filter(p -> !p.endsWith("in_use.lock"))
+        .toList();
   }
 }

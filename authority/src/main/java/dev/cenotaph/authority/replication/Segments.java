@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -30,13 +30,11 @@ record Segments(Path groupFolder) {
     if (!Files.exists(log)) {
       return List.of();
     }
-    try (Stream<Path> files = Files.walk(log)) {
-      return files
-          .map(LogSegmentPath::matchLogSegment)
-          .filter(Objects::nonNull)
-          .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-          .toList();
-    }
+    return FileTrees.walk(log).stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .toList();
   }
 
   /**

@@ -1,9 +1,8 @@
 package dev.cenotaph.authority.replication;
 
-import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
-
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +10,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -62,7 +60,7 @@ final class Snapshots implements StateMachineStorage {
 
   /** Saves the machine's state, and returns its size in bytes. */
   long take(Machine machine, LogPosition position) throws IOException {
-    delete(draft);
+    FileTrees.delete(draft);
     machine.snapshot(Files.createDirectories(draft.resolve(STATE)));
     // Ratis cannot send a snapshot that has no file.
     Files.writeString(draft.resolve("position"), position + "\n");
@@ -75,7 +73,7 @@ final class Snapshots implements StateMachineStorage {
   void prune(LogPosition newest, Set<Long> spared) throws IOException {
     for (Path old : list(kept)) {
       if (!position(old).reaches(newest) && !spared.contains(position(old).index())) {
-        delete(old);
+        FileTrees.delete(old);
       }
     }
   }
@@ -90,14 +88,14 @@ final class Snapshots implements StateMachineStorage {
 
   /** Drops what earlier attempts to receive a snapshot left. */
   void clearIncoming() throws IOException {
-    delete(incoming);
+    FileTrees.delete(incoming);
   }
 
   /**
    * Syncs a snapshot that has arrived whole, without the digests that Ratis put among its files.
    */
   void sealIncoming() throws IOException {
-    for (Path file : tree(incoming)) {
+    for (Path file : FileTrees.walk(incoming)) {
       Files.deleteIfExists(file.resolveSibling(file.getFileName() + DIGEST_SUFFIX));
     }
     syncTree(incoming);
@@ -112,7 +110,7 @@ final class Snapshots implements StateMachineStorage {
     for (Path path : list(root)) {
       if (path.toString().startsWith(kept + ".tmp")) {
         if (Files.exists(kept)) {
-          delete(path);
+          FileTrees.delete(path);
         } else {
           DurableFiles.rename(path, kept);
         }
@@ -124,7 +122,7 @@ final class Snapshots implements StateMachineStorage {
 
   private SnapshotInfo publish(LogPosition position) throws IOException {
     List<FileInfo> files =
-        tree(folder(position)).stream()
+        FileTrees.walk(folder(position)).stream()
             .filter(Files::isRegularFile)
             .map(file -> new FileInfo(file, null))
             .toList();
@@ -143,25 +141,13 @@ final class Snapshots implements StateMachineStorage {
   }
 
   private static void syncTree(Path folder) throws IOException {
-    for (Path path : tree(folder)) {
+    for (Path path : FileTrees.walk(folder)) {
       DurableFiles.sync(path);
     }
   }
 
   private static List<Path> list(Path folder) throws IOException {
     return MoreFiles.listFiles(folder);
-  }
-
-  private static List<Path> tree(Path folder) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths.toList();
-    }
-  }
-
-  private static void delete(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      MoreFiles.deleteRecursively(folder, ALLOW_INSECURE);
-    }
   }
 
   @Override

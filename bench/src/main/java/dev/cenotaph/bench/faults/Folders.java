@@ -2,8 +2,7 @@ package dev.cenotaph.bench.faults;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.core.FileTrees;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -19,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** Copies, measures and deletes folders whose files may be changing. */
+/** Copies and measures folders whose files may be changing. */
 public final class Folders {
   /** A file's time is too coarse to show a change made this soon after the one before. */
   private static final Duration TIME_GRAIN = Duration.ofMillis(100);
@@ -44,7 +43,7 @@ public final class Folders {
       Map<Path, BasicFileAttributes> present = list(from);
       for (Path name : list(to).keySet()) {
         if (!present.containsKey(name)) {
-          delete(to.resolve(name));
+          FileTrees.delete(to.resolve(name));
           copied.remove(name);
         }
       }
@@ -81,12 +80,6 @@ public final class Folders {
         .filter(file -> inodes.add(file.fileKey()))
         .mapToLong(BasicFileAttributes::size)
         .sum();
-  }
-
-  public static void delete(Path path) throws IOException {
-    if (Files.exists(path)) {
-      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
   }
 
   /** Everything under a folder by its relative name, each folder before what it holds. */

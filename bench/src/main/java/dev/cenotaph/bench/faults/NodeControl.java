@@ -1,5 +1,6 @@
 package dev.cenotaph.bench.faults;
 
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.launcher.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ final class NodeControl {
 
   /** Copies the data folder while the node runs. One more update, under a pause, makes it exact. */
   Folders.Mirror beginDiskCopy() throws IOException {
-    Folders.delete(diskCopy);
+    FileTrees.delete(diskCopy);
     Folders.Mirror mirror = new Folders.Mirror(node.folder().data(), diskCopy);
     mirror.update();
     mirror.update();
@@ -58,7 +59,7 @@ final class NodeControl {
   }
 
   void emptyDisk() throws IOException {
-    Folders.delete(node.folder().data());
+    FileTrees.delete(node.folder().data());
   }
 
   void oldDisk() throws IOException {

@@ -2,8 +2,8 @@ package dev.cenotaph.bench.engine;
 
 import static com.google.common.base.Verify.verify;
 
-import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
@@ -108,7 +108,7 @@ public final class EngineBenchmark implements Callable<Integer> {
       String self = "/proc/" + ProcessHandle.current().pid();
       run("grep", "-hE", "^(VmHWM|write_bytes)", self + "/status", self + "/io");
     } finally {
-      Folders.delete(folder);
+      FileTrees.delete(folder);
     }
     return 0;
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.bench.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ class MirrorTest {
     Folders.Mirror mirror = new Folders.Mirror(from, to);
     mirror.update();
 
-    Folders.delete(from.resolve("gone"));
+    FileTrees.delete(from.resolve("gone"));
     Files.writeString(from.resolve("rewritten"), "new");
     Files.writeString(Files.createDirectories(from.resolve("added")).resolve("file"), "y");
     mirror.update();

@@ -5,6 +5,7 @@ import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.Outcome;
+import dev.cenotaph.core.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +42,7 @@ public final class GeneratorBenchmark {
           (double) Folders.bytes(folder) / run.meters.accepted.sum());
     } finally {
       run.tasks.close();
-      Folders.delete(folder);
+      FileTrees.delete(folder);
     }
   }
 

@@ -3,10 +3,10 @@ package dev.cenotaph.bench.peers;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.measure.ProcessMeter;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.launcher.Jvm;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
@@ -95,7 +95,7 @@ public final class PeersBenchmark implements Callable<Integer> {
       System.out.println("checked " + work.check(checker, operator.authority()));
     }
     cluster.killAll();
-    Folders.delete(folder);
+    FileTrees.delete(folder);
     return 0;
   }
 

@@ -1,8 +1,7 @@
 package dev.cenotaph.cli.demo;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
@@ -85,7 +84,7 @@ final class Stage {
     }
     Path made = dir;
     if (made != null && !keepFolder) {
-      Io.run(() -> MoreFiles.deleteRecursively(made, RecursiveDeleteOption.ALLOW_INSECURE));
+      Io.run(() -> FileTrees.delete(made));
     }
   }
 

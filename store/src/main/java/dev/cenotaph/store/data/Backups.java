@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.BackupCatalog;
@@ -67,7 +68,7 @@ public final class Backups implements BackupCatalog {
           if (other.getFileName().toString().matches("data(-\\d+)?")
               && !other.equals(backup.data())) {
             DurableFiles.sync(folder);
-            Folders.delete(other);
+            FileTrees.delete(other);
           }
         }
         oldestFirst.add(backup);
@@ -115,7 +116,7 @@ public final class Backups implements BackupCatalog {
           .write(draft());
       DurableFiles.rename(draft(), folder);
     } finally {
-      Folders.delete(draft());
+      FileTrees.delete(draft());
     }
     Backup backup = Backup.read(folder, retention);
     synchronized (this) {
@@ -133,7 +134,7 @@ public final class Backups implements BackupCatalog {
     int scrubs = old.scrubs() + 1;
     Path copy = Backup.dataIn(old.folder(), scrubs);
     if (Backup.read(old.folder(), retention).scrubs() != scrubs) {
-      Folders.delete(copy);
+      FileTrees.delete(copy);
       long bytes = fill(copy, old, edit);
       new Backup.Manifest(
               Backup.Manifest.FORMAT,
@@ -160,7 +161,7 @@ public final class Backups implements BackupCatalog {
       Folders.sync(copy);
       return Folders.bytes(copy);
     } catch (IOException | RuntimeException e) {
-      Folders.delete(copy);
+      FileTrees.delete(copy);
       throw e;
     }
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.store.data;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Freeing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ final class SlowDeletion {
     if (!Files.exists(folder)) {
       return true;
     }
-    for (Path path : Lists.reverse(Folders.walk(folder))) {
+    for (Path path : Lists.reverse(FileTrees.walk(folder))) {
       do {
         if (mayBeOpen) {
           freeing.unlink(path);

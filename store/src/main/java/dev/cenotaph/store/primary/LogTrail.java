@@ -2,11 +2,11 @@ package dev.cenotaph.store.primary;
 
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
-import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Trail;
 import dev.cenotaph.store.log.WriteLog;
@@ -28,7 +28,7 @@ record LogTrail(Parts parts, Supplier<@Nullable WriteLog> soundLog) implements T
     log.purge(through, tombstones, throttle);
     for (Path folder : MoreFiles.listFiles(parts.layout().log())) {
       if (folder.getFileName().toString().startsWith(Recovery.LOST_PREFIX)) {
-        Folders.delete(folder);
+        FileTrees.delete(folder);
       }
     }
     DurableFiles.sync(parts.layout().log());

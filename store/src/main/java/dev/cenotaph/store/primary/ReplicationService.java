@@ -1,5 +1,6 @@
 package dev.cenotaph.store.primary;
 
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -7,7 +8,6 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
-import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -76,7 +76,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   }
 
   private static void sendFolder(Path root, Outbound<BackupPiece> out) throws IOException {
-    for (Path path : Folders.walk(root)) {
+    for (Path path : FileTrees.walk(root)) {
       var piece = BackupPiece.newBuilder().setPath(root.relativize(path).toString());
       if (Files.isDirectory(path)) {
         out.send(piece.setFolder(true).build());
