@@ -41,6 +41,12 @@ final class SentWrites {
     return count;
   }
 
+  /** How long ago a write was sent. One that has been given up on counts as very old. */
+  long ageNanos(long id, long nowNanos) {
+    Map.Entry<Long, Batch> entry = byFirstId.floorEntry(id);
+    return entry == null ? Long.MAX_VALUE : nowNanos - entry.getValue().sentAtNanos;
+  }
+
   boolean everAnswered() {
     return highestAnsweredId > 0;
   }

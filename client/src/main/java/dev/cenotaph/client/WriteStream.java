@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
  * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
  * worth sending, or for the linger to pass, whichever is first. To a node that says it is crowded,
- * a client whose writes overlap sends only once a linger, on the ticker's beat. So do workers'
- * results, which no person waits for.
+ * a client whose writes overlap sends only on the {@link Beat}. So do workers' results, which no
+ * person waits for.
  *
  * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
  * the writes still queued here safe to retry. Callbacks run with no lock held.
@@ -35,12 +35,16 @@ final class WriteStream {
   /** A batch that holds only refused writes is silent until they are audited. */
   private static final int SILENT_BATCHES_ON_BEAT = 4;
 
+  /** Across a real network a healthy node has this many more batches in hand than the last. */
+  private static final int SILENT_BATCHES_WHEN_HEALTHY = 2;
+
   private static final int MAX_LINGERS = 8;
   private static final int MAX_BATCH_WRITES = 2048;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final Connection connection;
   private final Budget budget;
+  private final Beat beat;
   private final Ticker ticker;
   private final long lingerNanos;
   private final long deadlineNanos;
@@ -59,7 +63,8 @@ final class WriteStream {
   WriteStream(Connection connection, Budget budget, ClientOptions options) {
     this.connection = connection;
     this.budget = budget;
-    ticker = new Ticker(connection, options.linger(), this::tick);
+    beat = new Beat(connection.node(), options.linger());
+    ticker = new Ticker(connection, beat, this::tick);
     lingerNanos = options.linger().toNanos();
     deadlineNanos = options.deadline().toNanos();
     timedOut = new Outcome.Unknown(connection.node() + " did not answer in time");
@@ -182,8 +187,11 @@ final class WriteStream {
 
   /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
   private boolean lingered(Call on, long waitedNanos) {
-    return waitedNanos >= lingerNanos
-        && waitedNanos >= lingerNanos * on.sent.silentBatches(MAX_LINGERS);
+    if (waitedNanos < lingerNanos) {
+      return false;
+    }
+    int silent = on.sent.silentBatches(MAX_LINGERS + SILENT_BATCHES_WHEN_HEALTHY);
+    return waitedNanos >= lingerNanos * (silent - SILENT_BATCHES_WHEN_HEALTHY);
   }
 
   private void expireQueued(long queuedByNanos, Outcome outcome, List<PendingWrite> ended) {
@@ -218,6 +226,9 @@ final class WriteStream {
       List<PendingWrite> ended = new ArrayList<>();
       synchronized (WriteStream.this) {
         crowded = reply.getCrowded();
+        if (reply.getAcceptedCount() > 0) {
+          beat.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
+        }
         for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
           sent.answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);
         }

@@ -76,6 +76,7 @@ final class Barrier {
   private long eraRound;
 
   private boolean wanted;
+  private long wantedAt;
   private long gapNanos;
   private long crowdedUntil;
   private long timerAt;
@@ -154,6 +155,14 @@ final class Barrier {
 
   /** Sends the next round as soon as the cap on their rate allows. */
   void request() {
+    requestAt(loop.nanos());
+  }
+
+  /** As {@link #request}, but the round may wait until then for others to share it. */
+  void requestAt(long nanos) {
+    if (!wanted || nanos - wantedAt < 0) {
+      wantedAt = nanos;
+    }
     wanted = true;
     pump();
   }
@@ -178,7 +187,7 @@ final class Barrier {
       return;
     }
     long hedgeNanos = lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS;
-    long dueAt = sentAt + (wanted ? gapNanos : hedgeNanos);
+    long dueAt = sentAt + (wanted ? Math.max(gapNanos, wantedAt - sentAt) : hedgeNanos);
     if (dueAt - loop.nanos() <= 0) {
       send(incarnation);
     } else if (!timerSet || dueAt - timerAt < 0) {

@@ -40,6 +40,7 @@ final class FencedGate implements Gate {
   private abstract static class Request {
     long round;
     long arrivedAt;
+    boolean write;
 
     abstract void pass();
 
@@ -53,11 +54,13 @@ final class FencedGate implements Gate {
   private final Settings settings;
   private final Admission admission;
   private final Node node;
+  private final Rhythm rhythm;
   private final AtomicLong heldBytes = new AtomicLong();
   private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
 
-  /** Set from the first arrival until the next round goes out, so that the loop wakes once. */
-  private final AtomicBoolean roundRequested = new AtomicBoolean();
+  // Set from the first such arrival until the next round goes out, so that the loop wakes once.
+  private final AtomicBoolean writeAsked = new AtomicBoolean();
+  private final AtomicBoolean readAsked = new AtomicBoolean();
 
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
@@ -67,6 +70,7 @@ final class FencedGate implements Gate {
     this.settings = settings;
     this.admission = admission;
     this.node = node;
+    rhythm = new Rhythm(loop);
   }
 
   long heldBytes() {
@@ -81,7 +85,7 @@ final class FencedGate implements Gate {
     } else if (!reserve(bytes)) {
       batch.turnAway(batch.writes(), "The node has too many requests waiting");
     } else {
-      arrive(bytes, () -> admission.write(batch), () -> admission.refuseUnverified(batch));
+      arrive(true, bytes, () -> admission.write(batch), () -> admission.refuseUnverified(batch));
     }
   }
 
@@ -97,6 +101,7 @@ final class FencedGate implements Gate {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     arrive(
+        false,
         READ_BYTES,
         () -> forward(admission.read(work), result),
         () -> forward(closed(Kind.UNVERIFIED, "The node could not verify its fences"), result));
@@ -111,16 +116,17 @@ final class FencedGate implements Gate {
     loop.execute(
         () -> {
           replays.add(new Replay(node.barrier().nextRound(), fencePosition, pass));
-          seekPassage();
+          seekPassage(loop.nanos());
         });
     return result;
   }
 
   /** Assigns all that has arrived to the round that is about to be sent, and counts it. */
   int roundStarting() {
-    roundRequested.set(false);
+    writeAsked.set(false);
+    readAsked.set(false);
     int before = waiting.size();
-    collect();
+    rhythm.roundStarting(collect());
     return waiting.size() - before;
   }
 
@@ -129,7 +135,7 @@ final class FencedGate implements Gate {
     release(node.lease().covers());
   }
 
-  private void seekPassage() {
+  private void seekPassage(long dueAt) {
     if (node.condition() == Condition.SERVING && node.lease().covers()) {
       roundStarting();
       // Asked again, because the lease covers only what had arrived when it was checked.
@@ -138,7 +144,7 @@ final class FencedGate implements Gate {
         return;
       }
     }
-    node.barrier().request();
+    node.barrier().requestAt(dueAt);
   }
 
   private void release(boolean onLease) {
@@ -167,11 +173,15 @@ final class FencedGate implements Gate {
     admission.flush();
   }
 
-  private void collect() {
+  /** Returns how many of the arrivals were batches of writes. */
+  private int collect() {
+    int writes = 0;
     for (Request request; (request = arrivals.poll()) != null; ) {
       request.round = node.barrier().nextRound();
       waiting.add(request);
+      writes += request.write ? 1 : 0;
     }
+    return writes;
   }
 
   /** An idle gate takes a request of any size. */
@@ -185,7 +195,10 @@ final class FencedGate implements Gate {
   }
 
   private void arrive(
-      long bytes, Supplier<CompletableFuture<?>> pass, Supplier<CompletableFuture<?>> expire) {
+      boolean write,
+      long bytes,
+      Supplier<CompletableFuture<?>> pass,
+      Supplier<CompletableFuture<?>> expire) {
     Request request =
         new Request() {
           @Override
@@ -203,9 +216,12 @@ final class FencedGate implements Gate {
           }
         };
     request.arrivedAt = loop.nanos();
+    request.write = write;
     arrivals.add(request);
-    if (!roundRequested.get() && roundRequested.compareAndSet(false, true)) {
-      loop.execute(this::seekPassage);
+    AtomicBoolean asked = write ? writeAsked : readAsked;
+    // A write's round is due soon enough for a read.
+    if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {
+      loop.execute(() -> seekPassage(rhythm.dueAt(write)));
     }
   }
 

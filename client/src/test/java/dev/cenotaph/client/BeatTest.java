@@ -1,0 +1,50 @@
+package dev.cenotaph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class BeatTest {
+  private static final Duration LINGER = Duration.ofMillis(8);
+
+  private final Beat beat = new Beat("ledger-0", LINGER);
+
+  @Test
+  void clientsOfOneNodeShareItsMomentsAndItsSiblingHasOthers() {
+    assertThat(new Beat("ledger-0", LINGER).untilNext(123)).isEqualTo(beat.untilNext(123));
+    assertThat(new Beat("ledger-1", LINGER).untilNext(123)).isNotEqualTo(beat.untilNext(123));
+  }
+
+  @Test
+  void doublesWhileACrowdedNodeAnswersQuickly() {
+    assertThat(period()).isEqualTo(LINGER);
+
+    answer(500, 2, true);
+    assertThat(period()).isEqualTo(LINGER.dividedBy(2));
+
+    answer(500, 7, true);
+    assertThat(period()).isEqualTo(LINGER);
+
+    answer(500, 2, false);
+    assertThat(period()).isEqualTo(LINGER);
+  }
+
+  @Test
+  void onePauseOfTheNodeLeavesItAlone() {
+    answer(500, 2, true);
+    answer(12, 5000, true);
+
+    assertThat(period()).isEqualTo(LINGER.dividedBy(2));
+  }
+
+  private void answer(int batches, long millis, boolean crowded) {
+    for (int i = 0; i < batches; i++) {
+      beat.answered(Duration.ofMillis(millis).toNanos(), crowded);
+    }
+  }
+
+  private Duration period() {
+    return beat.untilNext(beat.untilNext(0).toNanos());
+  }
+}
