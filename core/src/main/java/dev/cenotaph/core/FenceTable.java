@@ -51,8 +51,9 @@ final class FenceTable {
     return (size + more) * 4L <= length * 3L;
   }
 
+  /** The copy will be half full. */
   FenceTable copyWithRoomFor(int more) {
-    FenceTable larger = new FenceTable(size + more);
+    FenceTable larger = new FenceTable((size + more) * 6 / 5);
     for (int i = 0; i < length; i++) {
       long entry = slots.get(i);
       if (entry != 0) {
