@@ -271,7 +271,7 @@ final class Barrier {
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
     }
-    if (quorum.hasMoreFences(number)) {
+    if (quorum.hasMoreFences(number) && !members.busyWith(reply.getApplied() - fences.position())) {
       request();
     }
     long before = passed;

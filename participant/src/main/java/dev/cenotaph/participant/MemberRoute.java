@@ -73,9 +73,21 @@ final class MemberRoute {
     }
   }
 
+  /**
+   * Whether a node that lacks this many fences should wait for the many that are on their way.
+   * Rounds that each bring a few would only keep both ends busy.
+   */
+  boolean busyWith(long lacking) {
+    return lacking > MANY_FENCES && fetching();
+  }
+
+  private boolean fetching() {
+    return fetchingFrom >= 0 && members.get(fetchingFrom).answered < fetchingRound;
+  }
+
   /** The member to ask for many fences now, or -1. One that does not answer loses its turn. */
   private int nextSource(long round, long nowNanos) {
-    boolean fetching = fetchingFrom >= 0 && members.get(fetchingFrom).answered < fetchingRound;
+    boolean fetching = fetching();
     if (fetching && nowNanos - fetchingAt < fetchPatienceNanos) {
       return -1;
     }
