@@ -66,6 +66,7 @@ final class Barrier {
   private final Quorum quorum;
   private final MemberRoute members;
   private final @Nullable RelayRoute relay;
+  private final Overdue overdue = new Overdue(HEDGE_NANOS);
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
   private long sent;
@@ -208,11 +209,13 @@ final class Barrier {
     }
     gapNanos = loop.nanos() - crowdedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
     lastWasRelayed = wanted && !askAll && relay != null && relay.prompt();
-    boolean toAll = !lastWasRelayed && (askAll || passed < sent);
+    // A round that nobody wanted is the hedge.
+    boolean toAll = !lastWasRelayed && (askAll || !wanted || overdue.at(loop.nanos()));
     askAll = false;
     wanted = false;
     sent++;
     sentAt = loop.nanos();
+    overdue.sent(sent, sentAt);
     sentToAll = toAll ? sent : sentToAll;
     sentToAllAt = toAll ? sentAt : sentToAllAt;
     BarrierRequest.Builder draft =
@@ -277,6 +280,7 @@ final class Barrier {
     long before = passed;
     passed = Math.max(passed, quorum.clearedByMajority());
     if (passed > before) {
+      overdue.passed(passed, loop.nanos());
       lease.passed(passed);
       if (before < sentToAll && passed >= sentToAll) {
         members.chooseQuickest(sentToAll);
@@ -299,6 +303,7 @@ final class Barrier {
     } else if (absorb(reply)) {
       route.answered(reply.getRound());
       passed = Math.max(passed, reply.getRound());
+      overdue.passed(passed, loop.nanos());
       listener.advanced();
     }
   }

@@ -1,0 +1,41 @@
+package dev.cenotaph.participant;
+
+/**
+ * Tells a late round from one that is only on its way. Across a network rounds overlap, so an
+ * unpassed one is no sign of a slow member. It times one round at a time. Gate loop only.
+ */
+final class Overdue {
+  private static final int TIMES_THE_USUAL = 3;
+  private static final int SMOOTHING = 16;
+
+  private final long longestNanos;
+  private long usualNanos;
+
+  /** The round being timed, or 0. */
+  private long timed;
+
+  private long timedAt;
+
+  /** A round that has been out for {@code longestNanos} is late, whatever is usual. */
+  Overdue(long longestNanos) {
+    this.longestNanos = longestNanos;
+  }
+
+  void sent(long round, long nowNanos) {
+    if (timed == 0) {
+      timed = round;
+      timedAt = nowNanos;
+    }
+  }
+
+  void passed(long round, long nowNanos) {
+    if (timed != 0 && round >= timed) {
+      usualNanos += (Math.min(nowNanos - timedAt, longestNanos) - usualNanos) / SMOOTHING;
+      timed = 0;
+    }
+  }
+
+  boolean at(long nowNanos) {
+    return timed != 0 && nowNanos - timedAt >= Math.min(TIMES_THE_USUAL * usualNanos, longestNanos);
+  }
+}
