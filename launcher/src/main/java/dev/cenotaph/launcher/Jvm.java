@@ -53,7 +53,7 @@ public final class Jvm {
     NodeFolder folder = layout.folder(node);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(sizing(layout.nodes().size(), indexesOnHeap(layout, node)));
+    command.addAll(sizing(layout, node));
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Updates to the shared statistics file can stall a collection behind the disk's write-back.
     command.add("-XX:+PerfDisableSharedMem");
@@ -73,11 +73,11 @@ public final class Jvm {
     return command;
   }
 
-  private static List<String> sizing(int nodes, boolean indexesOnHeap) {
+  private static List<String> sizing(Layout layout, String node) {
+    int nodes = layout.nodes().size();
     int cores = Runtime.getRuntime().availableProcessors();
     int seen = Math.min(cores, MAX_CORES_SEEN);
-    // A busy thread handles many messages each time it wakes.
-    int networkThreads = Ints.constrainToRange(cores / nodes / 2, 1, MAX_CORES_SEEN);
+    int networkThreads = networkThreads(layout, node, cores);
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     // A third of the machine is left for native memory and the page cache.
@@ -97,7 +97,7 @@ public final class Jvm {
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
-            : fewShortPauses(heapMib, indexesOnHeap));
+            : fewShortPauses(heapMib, indexesOnHeap(layout, node)));
     if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_PREVENTIVE_GC) {
       // Those collections copy all of the old generation's candidates in one long pause.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UsePreventiveGC"));
@@ -126,6 +126,18 @@ public final class Jvm {
         "-XX:G1HeapRegionSize=4m",
         "-XX:G1MixedGCCountTarget=32",
         "-XX:-UseDynamicNumberOfCompilerThreads");
+  }
+
+  /**
+   * A busy thread handles many messages each time it wakes, so there are few. The clients'
+   * connections are the stores', so a store leaves no share for the authority.
+   */
+  private static int networkThreads(Layout layout, String node, int cores) {
+    long sharing =
+        layout.spec(node).store() == null
+            ? layout.nodes().size()
+            : layout.nodes().stream().filter(other -> layout.spec(other).store() != null).count();
+    return Ints.constrainToRange((int) (cores / sharing / 2), 1, MAX_CORES_SEEN);
   }
 
   private static boolean indexesOnHeap(Layout layout, String node) {

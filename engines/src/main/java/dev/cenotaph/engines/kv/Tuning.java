@@ -40,9 +40,10 @@ final class Tuning implements AutoCloseable {
   private static final int MEMTABLES = 12;
 
   /** Sorted inserts do not pay for size, and this holds all the rows between two checkpoints. */
-  private static final long STAGED_MEMTABLE_BYTES = 256 * MIB;
+  private static final long STAGED_MEMTABLE_BYTES = 240 * MIB;
 
-  private static final int STAGED_MEMTABLES = 2;
+  /** With two, a checkpoint or a backup just after a flush stopped writes. */
+  private static final int STAGED_MEMTABLES = 3;
 
   /**
    * LZ4 then gives up sooner on bytes that do not compress. RocksDB takes it as a negative level.

@@ -23,6 +23,7 @@ final class Dispatcher {
   private static final byte[] EVERY_KEY = {};
   private static final byte[] DELIVERED_THROUGH = {1};
   private static final long NONE_WAITING = Long.MAX_VALUE;
+  private static final long IDS_BETWEEN_FLOORS = 1024;
 
   private final JobTables tables;
   private final Batch batch;
@@ -33,6 +34,11 @@ final class Dispatcher {
   private long cursor = 1;
 
   private volatile long deliveredThrough;
+
+  /** No job has a lower id. */
+  private volatile long floor;
+
+  private long floorRaisedAt;
 
   /** Most queues never have a dead letter, and are spared a tombstone a job in that table. */
   private boolean anyDead;
@@ -53,6 +59,11 @@ final class Dispatcher {
     return job.row().deliveries() == 0 && job.id() <= deliveredThrough
         ? job.withDeliveries(1)
         : job;
+  }
+
+  /** An id below every job's, up to which the index holds only tombstones. Any thread may call. */
+  long belowOldest() {
+    return Math.max(0, floor - 1);
   }
 
   void apply(List<Change> changes) throws IOException, RocksDBException {
@@ -93,6 +104,17 @@ final class Dispatcher {
     batch.write();
     for (StoredRow job : request.taken().rows()) {
       leases.add(new Leases.Lease(job.offset(), request.endNanos(), job.subject()));
+    }
+    if (deliveredThrough - floorRaisedAt >= IDS_BETWEEN_FLOORS) {
+      raiseFloor();
+    }
+  }
+
+  private void raiseFloor() throws RocksDBException {
+    floorRaisedAt = deliveredThrough;
+    try (Scanner records = tables.records().inOrder()) {
+      boolean any = records.seek(EVERY_KEY, JobTables.idKey(floor));
+      floor = any ? JobTables.id(records.key()) : deliveredThrough;
     }
   }
 
@@ -156,6 +178,9 @@ final class Dispatcher {
     tables.index(row, batch);
     sweeper.written(put.subject(), put.generation());
     cursor = Math.min(cursor, put.offset());
+    if (put.offset() < floor) {
+      floor = put.offset();
+    }
   }
 
   private void acknowledge(long id) throws RocksDBException {

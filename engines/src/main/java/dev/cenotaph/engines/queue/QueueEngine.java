@@ -127,7 +127,12 @@ public final class QueueEngine implements JobQueue {
   @Override
   public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
     Listing listing = new Listing(this::indexed, RowKeys::cursor);
-    return rocks.call(() -> listing.ofSubject(tables.bySubject(), subject, cursor, limit, filter));
+    // A busy subject's index begins with a tombstone for each job that it has finished of late.
+    String after =
+        cursor.isEmpty()
+            ? RowKeys.cursor(JobTables.subjectKey(subject, dispatcher.belowOldest()))
+            : cursor;
+    return rocks.call(() -> listing.ofSubject(tables.bySubject(), subject, after, limit, filter));
   }
 
   @Override

@@ -65,6 +65,27 @@ class QueueEngineTest extends RowEngineContract {
   }
 
   @Test
+  void listingSkipsFinishedJobsButNeitherATakenOneNorOneThatIsReplayed() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      for (long id = 1; id <= 5000; id++) {
+        enqueue(queue, "ann", id);
+        take(queue, 1);
+        if (id != 2048 && id != 4999) {
+          queue.apply(List.of(new Change.Ack(id, id)));
+        }
+      }
+      assertThat(queue.list("ann", "", 10, SHOW_ALL).rows())
+          .extracting(StoredRow::offset)
+          .containsExactly(2048L, 4999L);
+
+      enqueue(queue, "ann", 7);
+      assertThat(queue.list("ann", "", 10, SHOW_ALL).rows())
+          .extracting(StoredRow::offset)
+          .containsExactly(7L, 2048L, 4999L);
+    }
+  }
+
+  @Test
   void zeroVisibilityDeliversAJobOnceACall() throws IOException {
     try (QueueEngine queue = open(data)) {
       enqueue(queue, "ann", 1);
