@@ -3,7 +3,10 @@ package dev.cenotaph.system;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cenotaph.client.PostgresFence;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.postgres.TestServer;
@@ -36,6 +39,10 @@ class PostgresFaultsTest {
   private final SqlHistory history = new SqlHistory();
   private final AtomicInteger erased = new AtomicInteger();
   private final AtomicInteger rowNumbers = new AtomicInteger();
+
+  /** The subject of each row that was refused with CE002. */
+  private final Multiset<String> unverified = ConcurrentHashMultiset.create();
+
   private volatile boolean running = true;
 
   @SuppressWarnings("NullAway.Init") // Set as the run begins.
@@ -63,6 +70,33 @@ class PostgresFaultsTest {
     } finally {
       threads.shutdownNow();
       history.save(Path.of("target", "postgres-faults.jsonl"));
+    }
+  }
+
+  /** The run above reads before it writes, so a closed database seldom gets to refuse its rows. */
+  @Test
+  void rowsRefusedWhileClosedAreAuditedAfterARestore(@TempDir Path dir) throws Exception {
+    try (PostgresStage opened = new PostgresStage(dir)) {
+      stage = opened;
+      stage.server.baseBackup();
+      stage.cluster.node("authority-0").kill();
+      stage.cluster.node("authority-1").kill();
+      soon().until(() -> !stage.isOpen());
+      for (String level : List.of("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")) {
+        try (Connection app = stage.server.connect("app")) {
+          sql(app, "BEGIN ISOLATION LEVEL " + level);
+          assertThatThrownBy(() -> sql(app, "INSERT INTO notes VALUES ('ann', 'x')"))
+              .hasFieldOrPropertyWithValue("SQLState", PostgresFence.UNVERIFIED);
+          unverified.add("ann");
+        }
+      }
+
+      stage.killAgent();
+      stage.server.restoreBaseBackup(false);
+      stage.cluster.processes.startAll();
+      stage.startAgent();
+      stage.awaitOpen();
+      assertUnverifiedRowsAreAudited();
     }
   }
 
@@ -168,6 +202,9 @@ class PostgresFaultsTest {
       sql(connection, "COMMIT");
       history.add(Kind.WROTE, subject, body, began);
     } catch (SQLException e) {
+      if (PostgresFence.UNVERIFIED.equals(e.getSQLState())) {
+        unverified.add(subject);
+      }
       if (!PostgresFence.REFUSED.equals(e.getSQLState())) {
         throw e;
       }
@@ -190,22 +227,39 @@ class PostgresFaultsTest {
     Set<String> rows = Set.copyOf(stage.server.sql("SELECT body FROM notes"));
     soon().untilAsserted(() -> assertThat(history.violations(rows, audited())).isEmpty());
     assertThat(history.of(Kind.REFUSED).map(SqlHistory.Event::detail).distinct()).hasSize(3);
+    assertUnverifiedRowsAreAudited();
+    System.out.println("CE002 for a row " + unverified.size());
     for (Kind kind : Kind.values()) {
       System.out.println(kind + " " + history.of(kind).count());
     }
+  }
+
+  private void assertUnverifiedRowsAreAudited() {
+    unverified.forEachEntry(
+        (subject, rows) ->
+            soon()
+                .untilAsserted(
+                    () ->
+                        assertThat(audited(subject, "unverified"))
+                            .as(subject)
+                            .isGreaterThanOrEqualTo(rows)));
+  }
+
+  private long audited(String subject, String reason) {
+    return stage
+        .cluster
+        .look("/v1/audit?type=write_refused&limit=1000&subject=" + subject)
+        .items()
+        .stream()
+        .filter(event -> event.get("reason").asText().equals(reason))
+        .count();
   }
 
   private Map<String, Long> audited() {
     Map<String, Long> events = new HashMap<>();
     for (int i = 0; i < erased.get(); i++) {
       String subject = "s" + i;
-      stage
-          .cluster
-          .look("/v1/audit?type=write_refused&limit=1000&subject=" + subject)
-          .items()
-          .stream()
-          .filter(event -> event.get("reason").asText().equals("erased"))
-          .forEach(event -> events.merge(subject, 1L, Long::sum));
+      events.put(subject, audited(subject, "erased"));
     }
     return events;
   }
