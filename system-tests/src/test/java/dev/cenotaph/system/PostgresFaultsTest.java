@@ -73,7 +73,7 @@ class PostgresFaultsTest {
     }
   }
 
-  /** The run above reads before it writes, so a closed database seldom gets to refuse its rows. */
+  /** The run above meets such refusals only by chance, because it reads before it writes. */
   @Test
   void rowsRefusedWhileClosedAreAuditedAfterARestore(@TempDir Path dir) throws Exception {
     try (PostgresStage opened = new PostgresStage(dir)) {
