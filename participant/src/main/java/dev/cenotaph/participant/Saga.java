@@ -67,7 +67,7 @@ final class Saga {
   private final Runnable changed;
   private final Lane newest;
   private final Lane backlog;
-  private final Lane stubborn;
+  private final Lane exceptional;
   private final Queue<Sweep> exceptions =
       new PriorityQueue<>(
           Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
@@ -106,7 +106,7 @@ final class Saga {
     loop = tools.engineWorker().home();
     newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
     backlog = new Lane(new Worker(loops.apply("verify-backlog"), loop));
-    stubborn = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
+    exceptional = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
   }
 
   /** Compares the progress that came with the data to the authority's record of this node. */
@@ -201,12 +201,12 @@ final class Saga {
         take(backlog, todo().lowest(BACKLOG_BATCH));
       }
     }
-    if (!stubborn.busy && isDue(exceptions.peek())) {
+    if (!exceptional.busy && isDue(exceptions.peek())) {
       List<Sweep> due = new ArrayList<>();
       while (due.size() < EXCEPTION_BATCH && isDue(exceptions.peek())) {
         due.add(exceptions.remove());
       }
-      run(stubborn, due, Positions.NONE);
+      run(exceptional, due, Positions.NONE);
     }
     if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
       save(List.of(), () -> {});
