@@ -84,7 +84,8 @@ final class Admission {
   <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
     CompletableFuture<T> result =
         CompletableFuture.<ReadFilter>completedFuture(judge).thenCompose(work);
-    drain.track(position(), result);
+    // The drain forgets finished work only now and then, and must not keep its rows meanwhile.
+    drain.track(position(), result.thenRun(() -> {}));
     return result;
   }
 

@@ -9,6 +9,7 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.Refused;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,17 @@ class GateTest extends Scenario {
             tuple(Reason.FUTURE_GENERATION, 1L),
             tuple(Reason.MISSING_GENERATION, 1L));
     assertThat(batch.refused).hasSize(5).noneMatch(Refused::getAuditPending);
+  }
+
+  @Test
+  void keepsNothingOfAFinishedRead() {
+    CompletableFuture<Object> read = node.gate().read(filter -> completedFuture(new Object()));
+    pass(5);
+    WeakReference<Object> rows = new WeakReference<>(read.getNow(this));
+    read.obtrudeValue(this);
+
+    System.gc();
+    assertThat(rows.get()).isNull();
   }
 
   @Test

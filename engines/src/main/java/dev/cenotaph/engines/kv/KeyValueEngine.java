@@ -41,7 +41,7 @@ public final class KeyValueEngine implements RowEngine {
     rows = rocks.table(ROWS);
     batch = rocks.newBatch();
     sweeper = new Sweeper(rows, batch, entry -> {});
-    staging = new Staging(rows.newEncodedBatch());
+    staging = new Staging(rows);
   }
 
   @Override

@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
@@ -28,81 +26,80 @@ final class Staging {
   /** The low bits of a slot, which say where in the bin its change is. The rest is hash. */
   private static final long POSITION_MASK = BIN_BYTES - 1;
 
-  /** Fair, or a flush that goes from bin to bin would keep the engine loop out until its end. */
-  private final Lock lock = new ReentrantLock(true);
-
-  private final EncodedBatch batch;
+  private final Table table;
+  private final EncodedBatch adding;
   private final List<Bin> bins = Stream.generate(Bin::new).limit(1 << BIN_BITS).toList();
 
-  /** A change is its length and then its record for the batch. */
+  /**
+   * A change is its length and then its record for the batch. Each bin is its own lock, because
+   * thousands of reads a second queue up behind a single one.
+   */
   private static final class Bin {
     ByteBuffer changes = ByteBuffer.allocate(0);
     long[] slots = new long[16];
     int size;
   }
 
-  Staging(EncodedBatch batch) {
-    this.batch = batch;
+  Staging(Table table) {
+    this.table = table;
+    adding = table.newEncodedBatch();
   }
 
+  /** One thread at a time may call. */
   void add(List<Change> changes) throws IOException, RocksDBException {
-    lock.lock();
-    try {
-      for (Change change : changes) {
-        add(change);
+    for (Change change : changes) {
+      if (change instanceof Change.Put put) {
+        add(put);
+      } else if (change instanceof Change.Delete delete) {
+        byte[] key = RowKeys.of(delete.subject(), delete.key());
+        Bin bin = binOf(RowKeys.hash(key));
+        synchronized (bin) {
+          reserve(bin, key, EncodedBatch.DELETION);
+        }
       }
-    } finally {
-      lock.unlock();
     }
   }
 
   /** Writes out these subjects' changes. */
   void release(List<String> subjects) throws RocksDBException {
-    long[] hashes = new long[subjects.size()];
-    Arrays.setAll(hashes, i -> RowKeys.hash(RowKeys.prefix(subjects.get(i))));
-    lock.lock();
-    try {
-      for (long hash : hashes) {
-        release(binOf(hash), hash & ~POSITION_MASK);
+    EncodedBatch batch = table.newEncodedBatch();
+    for (String subject : subjects) {
+      long hash = RowKeys.hash(RowKeys.prefix(subject));
+      Bin bin = binOf(hash);
+      synchronized (bin) {
+        release(bin, hash & ~POSITION_MASK, batch);
       }
-    } finally {
-      lock.unlock();
     }
   }
 
   /** Writes out every change that was added before the call. Others may run between bins. */
   void releaseAll() throws RocksDBException {
+    EncodedBatch batch = table.newEncodedBatch();
     for (Bin bin : bins) {
-      lock.lock();
-      try {
-        empty(bin);
-      } finally {
-        lock.unlock();
+      synchronized (bin) {
+        empty(bin, batch);
       }
     }
   }
 
-  private void add(Change change) throws IOException, RocksDBException {
-    if (change instanceof Change.Put put) {
-      ByteString bytes = put.value().load();
-      int length = KeyValueEngine.HEADER_BYTES + bytes.size();
+  private void add(Change.Put put) throws IOException, RocksDBException {
+    ByteString bytes = put.value().load();
+    byte[] key = RowKeys.of(put.subject(), put.key());
+    Bin bin = binOf(RowKeys.hash(key));
+    synchronized (bin) {
       bytes.copyTo(
-          reserve(RowKeys.of(put.subject(), put.key()), length)
+          reserve(bin, key, KeyValueEngine.HEADER_BYTES + bytes.size())
               .putLong(put.generation())
               .putLong(put.offset()));
-    } else if (change instanceof Change.Delete delete) {
-      reserve(RowKeys.of(delete.subject(), delete.key()), EncodedBatch.DELETION);
     }
   }
 
   /** Returns the buffer to which the value must next be added. */
-  private ByteBuffer reserve(byte[] key, int valueLength) throws RocksDBException {
-    long hash = RowKeys.hash(key);
-    Bin bin = binOf(hash);
-    int recordBytes = batch.recordBytes(key, valueLength);
+  private ByteBuffer reserve(Bin bin, byte[] key, int valueLength) throws RocksDBException {
+    int recordBytes = adding.recordBytes(key, valueLength);
     int bytes = Integer.BYTES + recordBytes;
     if (bin.changes.position() + bytes > BIN_BYTES) {
-      empty(bin);
+      empty(bin, adding);
     }
     if (bin.changes.remaining() < bytes) {
       int needed = bin.changes.position() + bytes;
@@ -113,12 +110,12 @@ final class Staging {
     if (bin.size == bin.slots.length) {
       bin.slots = Arrays.copyOf(bin.slots, 2 * bin.size);
     }
-    bin.slots[bin.size++] = (hash & ~POSITION_MASK) | bin.changes.position();
-    return batch.startRecord(key, valueLength, bin.changes.putInt(recordBytes));
+    bin.slots[bin.size++] = (RowKeys.hash(key) & ~POSITION_MASK) | bin.changes.position();
+    return adding.startRecord(key, valueLength, bin.changes.putInt(recordBytes));
   }
 
   /** A slot goes only after the write, so a reader's failure loses nothing. */
-  private void release(Bin bin, long hashBits) throws RocksDBException {
+  private static void release(Bin bin, long hashBits, EncodedBatch batch) throws RocksDBException {
     long[] slots = bin.slots;
     int first = 0;
     while (first < bin.size && (slots[first] & ~POSITION_MASK) != hashBits) {
@@ -130,7 +127,7 @@ final class Staging {
     batch.begin();
     for (int i = first; i < bin.size; i++) {
       if ((slots[i] & ~POSITION_MASK) == hashBits) {
-        addToBatch(bin, slots[i]);
+        addToBatch(bin, slots[i], batch);
       }
     }
     batch.write();
@@ -143,11 +140,11 @@ final class Staging {
     bin.size = kept;
   }
 
-  private void empty(Bin bin) throws RocksDBException {
+  private static void empty(Bin bin, EncodedBatch batch) throws RocksDBException {
     Arrays.sort(bin.slots, 0, bin.size);
     batch.begin();
     for (int i = 0; i < bin.size; i++) {
-      addToBatch(bin, bin.slots[i]);
+      addToBatch(bin, bin.slots[i], batch);
     }
     batch.write();
     bin.size = 0;
@@ -155,7 +152,7 @@ final class Staging {
     bin.changes = bin.changes.capacity() > BIN_BYTES ? ByteBuffer.allocate(0) : bin.changes.clear();
   }
 
-  private void addToBatch(Bin bin, long slot) {
+  private static void addToBatch(Bin bin, long slot, EncodedBatch batch) {
     int at = (int) (slot & POSITION_MASK);
     batch.add(bin.changes.array(), at + Integer.BYTES, bin.changes.getInt(at));
   }

@@ -71,6 +71,8 @@ final class Tuning implements AutoCloseable {
           .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
+          // A read that waits its turn to write out staged rows would spin meanwhile.
+          .setEnableWriteThreadAdaptiveYield(false)
           .setMaxBackgroundJobs(8)
           // A steady trickle, so that the write log's syncs never queue behind a whole table file.
           .setBytesPerSync(MIB)

@@ -15,10 +15,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StagingTest {
+  private static final long WRITES = 100_000;
+
   /** Subjects share bins, which overflow, are partly read, and meet values larger than they are. */
   @Test
   void changesToAKeyKeepTheirOrderHoweverTheyAreWrittenOut(@TempDir Path folder)
@@ -52,6 +60,38 @@ class StagingTest {
     try (RowEngine engine = new KeyValueEngine(folder)) {
       assertThat(readAll(100, at -> engine.scan(at, 100, SHOW_ALL)))
           .containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+  }
+
+  @Test
+  void readersAndFlushesAlongsideTheWriterSeeEveryAppliedChange(@TempDir Path folder)
+      throws Exception {
+    AtomicLong applied = new AtomicLong();
+    ExecutorService others = Executors.newCachedThreadPool();
+    try (RowEngine engine = new KeyValueEngine(folder)) {
+      Callable<Long> reader =
+          () -> {
+            long reads = 0;
+            for (long offset; (offset = applied.get()) < WRITES; reads++) {
+              long found =
+                  engine.get("s" + offset % 7, "k", SHOW_ALL).map(StoredRow::offset).orElse(0L);
+              assertThat(found).isGreaterThanOrEqualTo(offset);
+              if (reads % 5000 == 0) {
+                engine.flush();
+              }
+            }
+            return reads;
+          };
+      List<Future<Long>> readers = Stream.generate(() -> others.submit(reader)).limit(3).toList();
+      for (long offset = 1; offset <= WRITES; offset++) {
+        engine.apply(List.of(put(offset, "s" + offset % 7, 1, "k", "x".repeat(300))));
+        applied.set(offset);
+      }
+      for (Future<Long> reads : readers) {
+        reads.get();
+      }
+    } finally {
+      others.shutdown();
     }
   }
 }
