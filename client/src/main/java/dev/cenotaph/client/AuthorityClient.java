@@ -53,6 +53,8 @@ public final class AuthorityClient {
   AuthorityClient(Failover nodes) {
     this.nodes = nodes;
     completions = new Completions(nodes);
+    // Parsing the first status would otherwise load this for 0.1 s on a thread that carries writes.
+    var unused = Erasure.getDescriptor();
   }
 
   /** Completes once the erasure is acknowledged. An erased subject gives its existing erasure. */

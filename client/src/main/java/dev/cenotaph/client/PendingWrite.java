@@ -10,6 +10,7 @@ final class PendingWrite {
   private static final Logger LOG = LoggerFactory.getLogger(PendingWrite.class);
 
   final Write write;
+  final int bytes;
   final boolean urgent;
   final long queuedAtNanos = System.nanoTime();
   private final Consumer<Outcome> callback;
@@ -17,6 +18,7 @@ final class PendingWrite {
 
   PendingWrite(Write write, boolean urgent, Consumer<Outcome> callback) {
     this.write = write;
+    bytes = write.bytes();
     this.urgent = urgent;
     this.callback = callback;
   }
@@ -34,7 +36,7 @@ final class PendingWrite {
     }
     long bytes = 0;
     for (PendingWrite pending : ended) {
-      bytes += pending.write.bytes();
+      bytes += pending.bytes;
     }
     budget.release(ended.size(), bytes);
     for (PendingWrite pending : ended) {

@@ -119,7 +119,7 @@ final class WriteStream {
         overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
       }
       queue.add(pending);
-      queuedBytes += pending.write.bytes();
+      queuedBytes += pending.bytes;
       queuedUrgent += pending.urgent ? 1 : 0;
       opening = advance(pending.queuedAtNanos);
     }
@@ -163,7 +163,7 @@ final class WriteStream {
         PendingWrite pending = dequeue();
         writes.add(pending);
         batch.addWrites(pending.write.toMessage());
-        bytes += pending.write.bytes();
+        bytes += pending.bytes;
       }
       batch.setFirstId(on.sent.add(writes.toArray(PendingWrite[]::new), nowNanos));
       on.rpc.sendMessage(batch.build());
@@ -202,7 +202,7 @@ final class WriteStream {
 
   private PendingWrite dequeue() {
     PendingWrite pending = queue.remove();
-    queuedBytes -= pending.write.bytes();
+    queuedBytes -= pending.bytes;
     queuedUrgent -= pending.urgent ? 1 : 0;
     return pending;
   }
