@@ -133,6 +133,17 @@ public final class JournaledEngine implements Engine, Closeable {
     }
   }
 
+  /** Durably gives the last checkpoint another log id, at the same offset. It flushes nothing. */
+  public synchronized void relabel(long logId) throws IOException {
+    LogMarker relabelled = new LogMarker(logId, marker.offset());
+    try {
+      new ResumePoint(relabelled, ResumePoint.read(folder).cut()).write(folder);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    marker = relabelled;
+  }
+
   /**
    * Fills a new folder with a backup that opens as a data folder. It blocks, so it is not for the
    * engine loop. Sweeps that overlap it are not in its progress, so they are asked for again.

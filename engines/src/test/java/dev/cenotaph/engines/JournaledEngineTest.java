@@ -57,6 +57,23 @@ class JournaledEngineTest {
   }
 
   @Test
+  void relabellingKeepsTheOffsetAndTheSweepsSinceTheCheckpoint() throws IOException {
+    write("ann", 1);
+    checkpoint();
+    write("bo", 1);
+    engine.sweep(everyRowOf("ann"), 10);
+    engine.commit(Positions.of(1));
+    engine.relabel(8);
+
+    crash();
+    replay();
+
+    assertThat(engine.marker()).isEqualTo(new LogMarker(8, 1));
+    assertThat(count("ann")).isZero();
+    assertThat(count("bo")).isOne();
+  }
+
+  @Test
   void sweepThatFoundNothingStillCoversAnUnflushedDelete() throws IOException {
     write("ann", 1);
     checkpoint();

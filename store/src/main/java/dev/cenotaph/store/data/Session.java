@@ -170,6 +170,19 @@ public final class Session implements Closeable {
     }
   }
 
+  /**
+   * The same, for an epoch that begins where the followed one ends. The last checkpoint lies in its
+   * history too, so the node need not flush all that it has just replayed before it serves.
+   */
+  public synchronized void followOn(long nextEpochId) {
+    try {
+      engine.relabel(nextEpochId);
+      epochId = nextEpochId;
+    } catch (IOException e) {
+      Fatal.halt("Cannot record the log's epoch", e);
+    }
+  }
+
   /** How far the data would reach after a crash. */
   public long checkpointOffset() {
     return engine.marker().offset();

@@ -113,7 +113,7 @@ final class Term implements Closeable {
         return;
       }
     }
-    session.follow(source.epochId());
+    session.followOn(source.epochId());
     session.open();
   }
 
