@@ -1,5 +1,7 @@
 package dev.cenotaph.client;
 
+import static java.time.temporal.ChronoUnit.NANOS;
+
 import java.time.Duration;
 import java.time.Instant;
 
@@ -11,9 +13,6 @@ import java.time.Instant;
  * <p>The beat is once a linger, and twice while the node answers quickly. Not thread-safe.
  */
 final class Beat {
-  private static final long EPOCH_OFFSET_NANOS =
-      Duration.between(Instant.EPOCH, Instant.now()).toNanos() - System.nanoTime();
-
   private static final int LANES = 8;
 
   /** Keeps a store's shards, whose names hash to neighbours, in lanes far apart. */
@@ -44,9 +43,9 @@ final class Beat {
   }
 
   /** Any thread may ask. */
-  Duration untilNext(long nowNanos) {
+  Duration untilNext(Instant now) {
     long periodNanos = quick ? lingerNanos / 2 : lingerNanos;
-    long sinceLast = Math.floorMod(nowNanos + EPOCH_OFFSET_NANOS - phaseNanos, periodNanos);
+    long sinceLast = Math.floorMod(Instant.EPOCH.until(now, NANOS) - phaseNanos, periodNanos);
     return Duration.ofNanos(periodNanos - sinceLast);
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import java.time.Instant;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -21,7 +22,7 @@ final class Ticker {
 
   void wake() {
     if (!armed.get() && armed.compareAndSet(false, true)) {
-      Future<?> unused = connection.after(beat.untilNext(System.nanoTime()), tick);
+      Future<?> unused = connection.after(beat.untilNext(Instant.now()), tick);
     }
   }
 

@@ -3,17 +3,19 @@ package dev.cenotaph.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class BeatTest {
   private static final Duration LINGER = Duration.ofMillis(8);
+  private static final Instant NOW = Instant.parse("2030-01-31T12:00:00.0001Z");
 
   private final Beat beat = new Beat("ledger-0", LINGER);
 
   @Test
   void clientsOfOneNodeShareItsMomentsAndItsSiblingHasOthers() {
-    assertThat(new Beat("ledger-0", LINGER).untilNext(123)).isEqualTo(beat.untilNext(123));
-    assertThat(new Beat("ledger-1", LINGER).untilNext(123)).isNotEqualTo(beat.untilNext(123));
+    assertThat(new Beat("ledger-0", LINGER).untilNext(NOW)).isEqualTo(beat.untilNext(NOW));
+    assertThat(new Beat("ledger-1", LINGER).untilNext(NOW)).isNotEqualTo(beat.untilNext(NOW));
   }
 
   @Test
@@ -45,6 +47,6 @@ class BeatTest {
   }
 
   private Duration period() {
-    return beat.untilNext(beat.untilNext(0).toNanos());
+    return beat.untilNext(NOW.plus(beat.untilNext(NOW)));
   }
 }
