@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * the upper half of the id's hash, then the position. It is not thread-safe, and a use after {@link
  * #free} may crash the process.
  *
- * <p>A large table lies outside the heap. There it would keep the collector marking without a
- * break, and no heap size would suit every length of log.
+ * <p>A large table lies outside the heap. There it would make the heap grow during collections, in
+ * long pauses, and no heap size would suit every length of log.
  */
 final class FenceTable {
   static final long MAX_POSITION = 0xffff_ffffL;
