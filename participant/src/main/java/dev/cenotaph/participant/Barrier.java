@@ -78,7 +78,7 @@ final class Barrier {
 
   private boolean wanted;
   private long wantedAt;
-  private long gapNanos;
+  private long allowedAt;
   private long crowdedUntil;
   private long timerAt;
   private boolean timerSet;
@@ -109,6 +109,7 @@ final class Barrier {
     sentAt = loop.nanos();
     sentToAllAt = sentAt;
     crowdedUntil = sentAt;
+    allowedAt = sentAt;
     // A lease rests on what the authority itself remembers having answered.
     relay = link.hasRelay() && lease.lengthMs() == 0 ? new RelayRoute(loop) : null;
   }
@@ -188,7 +189,7 @@ final class Barrier {
       return;
     }
     long hedgeNanos = lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS;
-    long dueAt = sentAt + (wanted ? Math.max(gapNanos, wantedAt - sentAt) : hedgeNanos);
+    long dueAt = wanted ? allowedAt + Math.max(0, wantedAt - allowedAt) : sentAt + hedgeNanos;
     if (dueAt - loop.nanos() <= 0) {
       send(incarnation);
     } else if (!timerSet || dueAt - timerAt < 0) {
@@ -207,7 +208,11 @@ final class Barrier {
     if (listener.sending() > 1) {
       crowdedUntil = loop.nanos() + CROWD_MEMORY_NANOS;
     }
-    gapNanos = loop.nanos() - crowdedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
+    long gapNanos =
+        loop.nanos() - crowdedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
+    // After a lull the next round may follow sooner, for the stragglers of a burst.
+    long unusedNanos = Math.min(loop.nanos() - allowedAt, gapNanos / 2);
+    allowedAt = loop.nanos() + gapNanos - unusedNanos;
     lastWasRelayed = wanted && !askAll && relay != null && relay.prompt();
     // A round that nobody wanted is the hedge.
     boolean toAll = !lastWasRelayed && (askAll || !wanted || overdue.at(loop.nanos()));

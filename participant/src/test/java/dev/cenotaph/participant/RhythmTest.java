@@ -40,9 +40,30 @@ class RhythmTest extends Scenario {
     assertThat(read).isCompleted();
   }
 
+  @Test
+  void aStragglerWaitsHalfAnIntervalAndTheNextAWholeOne() {
+    burst();
+    pass(0);
+    Batch straggler = send();
+    pass(1);
+    assertThat(straggler.admitted).hasSize(1);
+
+    Batch next = send();
+    pass(1);
+    assertThat(next.admitted).isEmpty();
+    pass(1);
+    assertThat(next.admitted).hasSize(1);
+  }
+
+  private Batch send() {
+    Batch batch = new Batch(new Row("live", 1));
+    node.gate().write(batch);
+    return batch;
+  }
+
   private void burst() {
     for (int i = 0; i < 20; i++) {
-      node.gate().write(new Batch(new Row("live", 1)));
+      send();
     }
   }
 
