@@ -38,6 +38,11 @@ final class Staging {
     ByteBuffer changes = ByteBuffer.allocate(0);
     long[] slots = new long[16];
     int size;
+
+    /**
+     * Taken first, by whoever writes changes out. Adding one need not wait for a reader's write.
+     */
+    final Object writing = new Object();
   }
 
   Staging(Table table) {
@@ -52,7 +57,7 @@ final class Staging {
         add(put);
       } else if (change instanceof Change.Delete delete) {
         byte[] key = RowKeys.of(delete.subject(), delete.key());
-        Bin bin = binOf(RowKeys.hash(key));
+        Bin bin = binWithRoom(key, EncodedBatch.DELETION);
         synchronized (bin) {
           reserve(bin, key, EncodedBatch.DELETION);
         }
@@ -66,7 +71,7 @@ final class Staging {
     for (String subject : subjects) {
       long hash = RowKeys.hash(RowKeys.prefix(subject));
       Bin bin = binOf(hash);
-      synchronized (bin) {
+      synchronized (bin.writing) {
         release(bin, hash & ~POSITION_MASK, batch);
       }
     }
@@ -76,31 +81,37 @@ final class Staging {
   void releaseAll() throws RocksDBException {
     EncodedBatch batch = table.newEncodedBatch();
     for (Bin bin : bins) {
-      synchronized (bin) {
-        empty(bin, batch);
-      }
+      empty(bin, batch);
     }
   }
 
   private void add(Change.Put put) throws IOException, RocksDBException {
     ByteString bytes = put.value().load();
     byte[] key = RowKeys.of(put.subject(), put.key());
-    Bin bin = binOf(RowKeys.hash(key));
+    int length = KeyValueEngine.HEADER_BYTES + bytes.size();
+    Bin bin = binWithRoom(key, length);
     synchronized (bin) {
-      bytes.copyTo(
-          reserve(bin, key, KeyValueEngine.HEADER_BYTES + bytes.size())
-              .putLong(put.generation())
-              .putLong(put.offset()));
+      bytes.copyTo(reserve(bin, key, length).putLong(put.generation()).putLong(put.offset()));
     }
   }
 
+  /** The room lasts, because no other thread adds. */
+  private Bin binWithRoom(byte[] key, int valueLength) throws RocksDBException {
+    Bin bin = binOf(RowKeys.hash(key));
+    int bytes = Integer.BYTES + adding.recordBytes(key, valueLength);
+    synchronized (bin) {
+      if (bin.changes.position() + bytes <= BIN_BYTES) {
+        return bin;
+      }
+    }
+    empty(bin, adding);
+    return bin;
+  }
+
   /** Returns the buffer to which the value must next be added. */
-  private ByteBuffer reserve(Bin bin, byte[] key, int valueLength) throws RocksDBException {
+  private ByteBuffer reserve(Bin bin, byte[] key, int valueLength) {
     int recordBytes = adding.recordBytes(key, valueLength);
     int bytes = Integer.BYTES + recordBytes;
-    if (bin.changes.position() + bytes > BIN_BYTES) {
-      empty(bin, adding);
-    }
     if (bin.changes.remaining() < bytes) {
       int needed = bin.changes.position() + bytes;
       bin.changes =
@@ -116,40 +127,50 @@ final class Staging {
 
   /** A slot goes only after the write, so a reader's failure loses nothing. */
   private static void release(Bin bin, long hashBits, EncodedBatch batch) throws RocksDBException {
-    long[] slots = bin.slots;
     int first = 0;
-    while (first < bin.size && (slots[first] & ~POSITION_MASK) != hashBits) {
-      first++;
-    }
-    if (first == bin.size) {
-      return;
-    }
-    batch.begin();
-    for (int i = first; i < bin.size; i++) {
-      if ((slots[i] & ~POSITION_MASK) == hashBits) {
-        addToBatch(bin, slots[i], batch);
+    int end;
+    synchronized (bin) {
+      end = bin.size;
+      while (first < end && (bin.slots[first] & ~POSITION_MASK) != hashBits) {
+        first++;
+      }
+      if (first == end) {
+        return;
+      }
+      batch.begin();
+      for (int i = first; i < end; i++) {
+        if ((bin.slots[i] & ~POSITION_MASK) == hashBits) {
+          addToBatch(bin, bin.slots[i], batch);
+        }
       }
     }
     batch.write();
-    int kept = first;
-    for (int i = first; i < bin.size; i++) {
-      if ((slots[i] & ~POSITION_MASK) != hashBits) {
-        slots[kept++] = slots[i];
+    synchronized (bin) {
+      int kept = first;
+      for (int i = first; i < bin.size; i++) {
+        if (i >= end || (bin.slots[i] & ~POSITION_MASK) != hashBits) {
+          bin.slots[kept++] = bin.slots[i];
+        }
       }
+      bin.size = kept;
     }
-    bin.size = kept;
   }
 
   private static void empty(Bin bin, EncodedBatch batch) throws RocksDBException {
-    Arrays.sort(bin.slots, 0, bin.size);
-    batch.begin();
-    for (int i = 0; i < bin.size; i++) {
-      addToBatch(bin, bin.slots[i], batch);
+    synchronized (bin.writing) {
+      synchronized (bin) {
+        Arrays.sort(bin.slots, 0, bin.size);
+        batch.begin();
+        for (int i = 0; i < bin.size; i++) {
+          addToBatch(bin, bin.slots[i], batch);
+        }
+        batch.write();
+        bin.size = 0;
+        // Only a single large value makes a bin outgrow its size.
+        boolean outgrown = bin.changes.capacity() > BIN_BYTES;
+        bin.changes = outgrown ? ByteBuffer.allocate(0) : bin.changes.clear();
+      }
     }
-    batch.write();
-    bin.size = 0;
-    // Only a single large value makes a bin outgrow its size.
-    bin.changes = bin.changes.capacity() > BIN_BYTES ? ByteBuffer.allocate(0) : bin.changes.clear();
   }
 
   private static void addToBatch(Bin bin, long slot, EncodedBatch batch) {
