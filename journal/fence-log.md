@@ -98,7 +98,7 @@ compared under the same conditions, so how much of that is this change is not kn
 | With seals | 8.7 s |
 | With UUIDs spelt by arithmetic, and the index's cache misses overlapped | 7.2 s |
 
-The estimate was 4 s. Most of what remains is misses in the tables and the first touch of their pages.
+The estimate was 4 s.
 
 Two things went wrong on the way:
 
@@ -125,5 +125,5 @@ A wider rule, that a scan which finds no *erased* row confirms everything, is un
 flushed, and that replay will refuse after a crash. Only a journalled sweep covers that.
 
 The node's gate thread was 95% busy in the fetch, part of it on rounds that each brought 32 fences while 8,192 were on their way. Waiting
-for the large answer took the fetch from 54 to 49.6 s, in single runs on a shared machine. Asking for the next batch before appending
+for the large answer took the fetch from 54 to 49.6 s, in single runs on different nodes, the first at idle priority. Asking for the next batch before appending
 the last was not tried.
