@@ -9,9 +9,8 @@ import java.time.Duration;
  *
  * @param deadline how long a request waits for its answer, and a write for a connection. Keep it
  *     above the 10 s that a node waits for the authority
- * @param linger how long a write waits for the reply to the batch ahead of it before it leaves
- *     anyway. It applies once for each unanswered batch, up to eight times, and a write that no
- *     other follows may wait one linger more
+ * @param linger the longest that a write waits for the reply to the batch ahead of it before it
+ *     leaves anyway. It grows, up to eightfold, once more than three batches are unanswered
  */
 public record ClientOptions(
     Duration deadline, Duration linger, int maxWritesPerNode, long maxBytesPerNode) {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
  * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
- * worth sending, or for the linger to pass, whichever is first. To a node that says it is crowded,
- * a client whose writes overlap sends only on the {@link Beat}. So do workers' results, which no
- * person waits for.
+ * worth sending, or for the {@link Beat}, whichever is first. To a node that says it is crowded, a
+ * client whose writes overlap sends only on the beat. So do workers' results, which no person waits
+ * for.
  *
  * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
  * the writes still queued here safe to retry. Callbacks run with no lock held.
@@ -174,9 +174,11 @@ final class WriteStream {
     if (queue.isEmpty()) {
       return false;
     }
+    if (ticking && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_ON_BEAT) {
+      return true;
+    }
     if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
       return queue.size() >= WORTHWHILE_WHEN_CROWDED
-          || (ticking && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_ON_BEAT)
           || (ticking && lingered(on, nowNanos - queue.element().queuedAtNanos));
     }
     return !on.sent.awaitsReply()
