@@ -61,13 +61,13 @@ talks to a tenth of the shards, with fuller batches than one that talks to all; 
 
 - **That the tail was the network.** Write p99 was 27 to 57 ms, and followed each load machine's speed. The client deals
   its connections to threads in turn, so with ten slices and two threads every busy connection fell to the same thread. With
-  that mended and three threads, the middle machine's p99 fell from 43 to 29 ms. An app that uses every Nth shard can meet
-  the same thing.
+  that mended and three threads, the middle machine's p99 fell from 43 to 29 ms. That mend was in the bench; a channel
+  now takes its thread at first use, which spares every app.
 - **That the generator could outlast a dead machine on its default heap.** As the nodes returned it sent 7.7 s late, most
   likely collecting garbage among its retries. With 12 GiB, six collector threads and the three network threads, 19 ms.
 
 ## Open
 
-- One unit in ten had a far worse tail than the rest in the later runs: 110 ms at 2M writes/s, 755 ms beside the fault,
-  and two had seconds at 4M. Slow machines are the suspect; it was not traced.
 - Nodes that have just restarted answer slowly while their clients' retries arrive: write p99 3.2 s in that unit.
+
+The units with a far worse tail than the rest are traced in `tail-across-machines.md`.
