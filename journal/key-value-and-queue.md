@@ -125,6 +125,82 @@ What shipped is a little less bold than the chosen row: LZ4's acceleration is 8 
 against 0.85 to 1.13 through the memtable and a flush. But the Java binding's writer drops its file from the page cache, and reading
 it back cost 0.43 to 0.47. That left nothing to pay for making the sweeper and the verifier read through a second layer.
 
+## Fewer bytes, and evenly
+
+At 500,000 client writes/s the limit is the shared disk. Flushes wrote 138 MB/s, and compaction another 150 to 250 once it began, because
+the six ledger nodes get the same rows and so compacted at the same moment, each as fast as it could.
+
+`bench/engine` on a RAM disk, 13M puts of `main.json`, side by side on a shared machine. Bytes are the process's `wchar`.
+
+| Option | GB written | First page at the end, µs | An absent subject, µs |
+|---|--:|--:|--:|
+| Before: 12 runs, merged 4 or more at a time, 16 KiB blocks | 3.71 | 52 | 3.3 |
+| Values of 128 bytes or more in blob files | 3.27 | 74 | 5.2 |
+| No compaction at all: the floor | 2.08 | 125 | 7.6 |
+| And 4 KiB blocks with a flat index | 2.09 | 82 | 6.6 |
+| And LZ4 on every flushed block that gains 2% | 1.99 | 110 | 7.1 |
+
+- **Blob files** saved an eighth, and would have made the sweeper fetch a value to learn a generation. Dropped.
+- **Blocks.** In a second group, a first page cost 120 µs (4 KiB, flat), 142 (4 KiB, partitioned), 138 (8 KiB, flat) and 152 (8 KiB,
+  partitioned). The last shipped: a flat index grows outside the cache, and small blocks compress worse.
+- **Flushes are compressed** again, now that they live long. RocksDB keeps a block raw unless it gains an eighth, so random values
+  pay only the attempt, about 0.08 µs a put.
+- **A shorter row header** would save about 5%, by arithmetic, for a new format. Not built.
+
+With a bounded number of runs, nearly every row must be merged at least once, so the best steady state is about twice the flushes.
+A throw-away model of RocksDB's picker chose the rest. It takes 23 MB/s for ten minutes:
+
+| Model | Merged per byte flushed | Runs, mean and most | Busiest 10 s of merging, MB/s |
+|---|--:|--:|--:|
+| Before, two flushes a checkpoint | 1.68 | 8, 14 | 400 |
+| One flush a checkpoint, merged 10 at a time | 1.75 | 7, 14 | 400 |
+| The same, 16 at a time | 0.73 | 11, 20 | 326 |
+| 8 at a time, at a rate that rises with the runs | 1.23 to 1.29 | 17, 29 | 82 to 109 |
+| **10 at a time, so paced** | 0.83 | 16, 26 | 38 to 57 |
+| 16 at a time, so paced | 0.73 | 20, 33 | 51 to 65 |
+
+Much of the gap between the unpaced rows is whether a full compaction falls inside the ten minutes. Over an hour the model gives 3.3
+before and 1.8 for the chosen row, and over ten hours 5.1 and 3.4, with up to 43 runs. Pacing by the count of level-0 files alone let
+that reach 75. Staggering the nodes was not built, since an even rate needs no stagger, and neither was a lazier setting for replicas, which serve reads.
+
+The real engine, 105,000 puts/s for ten minutes (63M), on a RAM disk at idle priority. The first two ran side by side.
+
+| Option | GB written | MB/s in each 10 s | Flush and merge, µs a put | First page, µs: mean, at the end |
+|---|--:|---|--:|--:|
+| Before | 29.8 | 15 to 147, in bursts from 70 s | 1.96 | 299, 122 |
+| Merges rest between files | 17.8 | 15 to 133, in bursts | 1.20 | 329, 248 |
+| **A limit on what merges read** | 20.2 | 16 until 95 s, then 21 to 70 | 1.43 | 390, 236 |
+
+Resting between files looked simplest, as purges already did it. But a merge that overlaps another writes one level-0 file, however
+large, so it never rested. RocksDB's rate limiter in its reads-only mode slows merges and leaves flushes alone. The last row's highest
+rates are a full compaction that began near the end. **The price is reads:** about twice the runs, and from a third more to twice the CPU for a page.
+Six such nodes still write about 200 MB/s at steady state, so a 60 s run, which ends about when merging starts, flatters the disk.
+
+## Reads that queued
+
+`mostly-ledger.json` had a read p99 of 283 ms. The guess was the cost of a page. The collector's logs showed instead that every ledger
+node's heap was filling, with pauses of 200 to 800 ms and full collections, one of which left 1.5 GB live.
+
+- `Staging` had one fair lock, and each hand-over is a wake-up. At about 3,000 reads a second, reads and the engine loop queued for it.
+- The gate's `Drain` kept each read's future, and so its page, until the next tidying, and it tidies less often after a backlog. A
+  backlog thus filled the heap, and the pauses made the next backlog. It now tracks a future with no value.
+
+One writer and eight readers on four shared cores, a first page for every 60 puts of that workload, two runs each:
+
+| Lock | Puts a second |
+|---|--:|
+| One, fair | 232,000 and 246,000 |
+| One for each bin | 420,000 and 423,000 |
+| **And a reader does not hold it while RocksDB writes** | 559,000 and 575,000 |
+
+With the second row, five of the cluster's six ledger nodes had no pause over 60 ms. The sixth fell behind during the warm-up and
+caught up only as measuring began, which gave a read p99 of 725 ms.
+With the third, in one run of 20 s, no write was turned away, the read p99 was 21 ms and complete p99 152 ms.
+
+**A page itself is no cheaper**: those 18,000 ledger reads a second took 6.5 cores, a third of it, in an earlier profile, writing
+out staged rows for the engine loop. On `main.json`'s rows, seven tenths of it is the seek in each run. A cache of first pages would spare a quarter of the
+reads of `main.json`, by arithmetic, but it must be told of every write and sweep, and a mistake would serve erased rows. Not built.
+
 ## The queue
 
 Records are keyed by job id, so that taking jobs is one sequential read, and a second table indexes them by subject.
@@ -135,6 +211,8 @@ Records are keyed by job id, so that taking jobs is one sequential read, and a s
 - **No tombstones in the way.** First deliveries follow a cursor that passes each id once, and an empty queue is
   answered without a read. With 4.3M jobs waiting, taking 100 at a time and acknowledging them ran at 215,000 jobs/s.
   After a restart the cursor starts again from the first id, once.
+- **A listing starts above the oldest job.** A busy subject's index begins with a tombstone for every job finished since the last
+  compaction. In `mostly-ledger.json` 400 such reads a second took 0.4 of a core. The saving was not measured alone.
 - **A first delivery writes no record.** One saved mark says how far first deliveries have got. Only a redelivery
   rewrites its job.
 - **Visibility is kept in memory**, for at most 500,000 jobs. Hand-outs are not in the write log, so saving their

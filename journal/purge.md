@@ -81,6 +81,22 @@ finished a purge in it. Purge threads took about 0.5 of a core in all, and Rocks
 segment was changed to free the old one 4 MiB at a time (`sync-bursts.md`). The rests of that freeing count as work in the duty
 cycle, so a gentle purge of a log is slower than it need be.
 
+### Pacing by bytes
+
+A tenth of a thread's time was the wrong measure. A rewrite into the page cache runs at several hundred MB/s, so six ledger nodes
+and four append logs together could ask the shared disk, by arithmetic, for about as much again as the writes did. Capacity while purging was 360,000/s.
+
+- A step now counts as at least 20 ns for each byte that it wrote, which makes the gentle pace 5 MB/s. Lowering the share for
+  everything was rejected: syncs and waits count as work, so a small store's purge would have taken five times as long for nothing.
+- The share used to jump from a tenth to all at one moment. With a slower start, every large store would have reached that jump. It now
+  rises by a constant factor over the same stretch. By arithmetic, an hourly purge gets through about 50 GB before it stops resting.
+- Paced merges (`key-value-and-queue.md`) can overlap for ever, and RocksDB starts a whole-table compaction only when none is running.
+  So a purge turns merges off, aborts those in progress, and turns them on again once its own has begun.
+
+`main.json` at 450,000/s for 60 s with a purge asked for every 8 s, one run with only idle-priority builds beside it: worst write p99
+20.1 ms, complete p99 96 ms, no violation. Purge threads wrote 51 MB/s and RocksDB's compactions 31, and the disk took 310 to 630 MB/s.
+The price is time: a purge that is asked for early takes 200 s a GB. A purge near its deadline, on a large store under load, was not measured.
+
 ## Details that matter
 
 - **RocksDB's manifest** names the first and last key of every file that it has seen. There is no call to replace it, and
