@@ -75,7 +75,10 @@ final class Tuning implements AutoCloseable {
           .setEnableWriteThreadAdaptiveYield(false)
           .setMaxBackgroundJobs(8)
           // A steady trickle, so that the write log's syncs never queue behind a whole table file.
-          .setBytesPerSync(MIB)
+          .setBytesPerSync(MIB / 2)
+          .setWritableFileMaxBufferSize(MIB / 2)
+          // Otherwise each step is only queued, and on a slow disk they pile up.
+          .setStrictBytesPerSync(true)
           .setAllowFAllocate(false)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           .setStatsDumpPeriodSec(0)
