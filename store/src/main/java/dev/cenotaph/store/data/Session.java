@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Session implements Closeable {
   private volatile boolean opened;
   private volatile boolean closed;
   private volatile long checkpointNanos = System.nanoTime();
+  private volatile double dueShare = drawDueShare();
 
   public Session(Parts parts, Trail trail) throws IOException {
     this.parts = parts;
@@ -188,12 +190,17 @@ public final class Session implements Closeable {
     return engine.marker().offset();
   }
 
+  /** The copies of a shard count the same records, and would otherwise all flush at once. */
+  private static double drawDueShare() {
+    return ThreadLocalRandom.current().nextDouble(0.7, 1);
+  }
+
   /** Takes a checkpoint if a restart would otherwise have much to redo. */
   public void checkpointIfDue() {
     Tuning tuning = parts.tuning();
     long records = applier.offset() - checkpointOffset();
     boolean old = System.nanoTime() - checkpointNanos >= tuning.checkpointInterval().toNanos();
-    if (records >= tuning.checkpointRecords()
+    if (records >= dueShare * tuning.checkpointRecords()
         || engine.journalBytes() >= JOURNAL_BYTES
         || (old && records > 0)) {
       checkpoint();
@@ -204,6 +211,7 @@ public final class Session implements Closeable {
     try {
       engine.checkpoint(new LogMarker(epochId, applier.offset()));
       checkpointNanos = System.nanoTime();
+      dueShare = drawDueShare();
     } catch (IOException e) {
       Fatal.halt("Cannot take a checkpoint", e);
     }
