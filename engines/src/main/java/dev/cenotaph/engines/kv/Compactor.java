@@ -19,23 +19,24 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationInfo;
+import org.rocksdb.TableFileCreationReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites a whole table at a throttle's pace, by resting that compaction's thread before each
- * file. The {@link MergePace}, which it keeps up to date, is lifted between those rests.
+ * file. The {@link DiskPace}, which it keeps up to date, is lifted between those rests.
  */
 final class Compactor extends AbstractEventListener {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
   private record Job(Table table, CompactRangeOptions options, Throttle throttle) {}
 
-  private final MergePace pace;
+  private final DiskPace pace;
   private volatile @Nullable Job job;
   private volatile int jobId = -1;
 
-  Compactor(MergePace pace) {
+  Compactor(DiskPace pace) {
     super(
         ON_FLUSH_COMPLETED,
         ON_COMPACTION_BEGIN,
@@ -98,6 +99,9 @@ final class Compactor extends AbstractEventListener {
 
   @Override
   public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
+    if (file.getReason() == TableFileCreationReason.FLUSH) {
+      pace.flushBegan();
+    }
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
       pace.lift(false);
@@ -112,6 +116,9 @@ final class Compactor extends AbstractEventListener {
 
   @Override
   public void onTableFileCreated(TableFileCreationInfo file) {
+    if (file.getReason() == TableFileCreationReason.FLUSH) {
+      pace.flushEnded();
+    }
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
       current.throttle().wrote(file.getFileSize());

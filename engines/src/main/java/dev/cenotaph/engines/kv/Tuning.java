@@ -40,7 +40,7 @@ final class Tuning implements AutoCloseable {
   private static final int MEMTABLES = 12;
 
   /** Sorted inserts do not pay for size, and this holds all the rows between two checkpoints. */
-  private static final long STAGED_MEMTABLE_BYTES = 240 * MIB;
+  static final long STAGED_MEMTABLE_BYTES = 240 * MIB;
 
   /** With two, a checkpoint or a backup just after a flush stopped writes. */
   private static final int STAGED_MEMTABLES = 3;
@@ -56,7 +56,7 @@ final class Tuning implements AutoCloseable {
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
-  final MergePace pace = new MergePace();
+  final DiskPace pace = new DiskPace();
   final Compactor compactor = own(new Compactor(pace));
 
   final DBOptions database =
@@ -105,7 +105,7 @@ final class Tuning implements AutoCloseable {
     if (layout == Rocks.Layout.STAGED) {
       options.setWriteBufferSize(STAGED_MEMTABLE_BYTES).setMaxWriteBufferNumber(STAGED_MEMTABLES);
       options.setCompactionOptionsUniversal(wideMerges());
-      options.setLevel0FileNumCompactionTrigger(MergePace.MERGED_RUNS);
+      options.setLevel0FileNumCompactionTrigger(DiskPace.MERGED_RUNS);
     }
     if (layout == Rocks.Layout.BY_SUBJECT) {
       options.setMemtablePrefixBloomSizeRatio(0.02);
@@ -138,7 +138,7 @@ final class Tuning implements AutoCloseable {
 
   /** A row is rewritten about once each time that the table grows tenfold. */
   private CompactionOptionsUniversal wideMerges() {
-    return merges().setMinMergeWidth(MergePace.MERGED_RUNS).setMaxMergeWidth(MergePace.MERGED_RUNS);
+    return merges().setMinMergeWidth(DiskPace.MERGED_RUNS).setMaxMergeWidth(DiskPace.MERGED_RUNS);
   }
 
   /**

@@ -6,11 +6,11 @@ import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 
 /**
- * How fast a table's merges may go. Unpaced, a merge takes the whole disk for seconds, and every
- * copy of a shard does so at the same moment. The rate rises with the number of sorted runs, so it
- * settles where merging just keeps up, whatever the load. Thread-safe.
+ * How fast a table's merges and flushes may go. Unpaced, they take the whole disk, and the write
+ * logs' syncs wait behind them. Each rate rises with the work that waits, so it settles where it
+ * just keeps up, whatever the load. Thread-safe.
  */
-final class MergePace {
+final class DiskPace {
   /** Merging starts at this many runs, and takes this many at a time. */
   static final int MERGED_RUNS = 10;
 
@@ -22,20 +22,46 @@ final class MergePace {
 
   private static final Duration REFILL = Duration.ofMillis(20);
 
-  /** It limits what compactions read. A limit on writing would slow flushes too. */
+  /** A flush has a third of the time in which its memtable filled. */
+  private static final double FLUSH_BYTES_PER_FILL = 3.0 * Tuning.STAGED_MEMTABLE_BYTES;
+
+  private static final double LEAST_FLUSH_BYTES_PER_S = 48 << 20;
+
+  /** RocksDB serves flushes from it before merges, and counts both a merge's reads and writes. */
   final RateLimiter limiter =
       new RateLimiter(
           FULL_BYTES_PER_S,
           REFILL.toNanos() / 1000,
           RateLimiter.DEFAULT_FAIRNESS,
-          RateLimiterMode.READS_ONLY);
+          RateLimiterMode.ALL_IO);
 
   private @Nullable Table table;
   private boolean lifted;
+  private int flushes;
+  private long flushBytesPerS;
+  private long flushBeganNanos = System.nanoTime();
 
-  static long bytesPerSecond(int runs) {
+  static long mergeBytesPerSecond(int runs) {
     double doublings = Math.max(0, runs - MERGED_RUNS) / RUNS_TO_DOUBLE;
     return (long) Math.min(FIRST_BYTES_PER_S * Math.pow(2, doublings), FULL_BYTES_PER_S);
+  }
+
+  static long flushBytesPerSecond(Duration sinceLastFlush) {
+    double rate = FLUSH_BYTES_PER_FILL / (sinceLastFlush.toNanos() / 1e9);
+    return (long) Math.min(Math.max(rate, LEAST_FLUSH_BYTES_PER_S), FULL_BYTES_PER_S);
+  }
+
+  synchronized void flushBegan() {
+    long now = System.nanoTime();
+    flushBytesPerS = flushBytesPerSecond(Duration.ofNanos(now - flushBeganNanos));
+    flushBeganNanos = now;
+    flushes++;
+    update();
+  }
+
+  synchronized void flushEnded() {
+    flushes--;
+    update();
   }
 
   /** Paces a database by this table of it. Null must come before the table is closed. */
@@ -56,7 +82,7 @@ final class MergePace {
 
   /** For whenever the number of runs may have changed. */
   synchronized void update() {
-    limiter.setBytesPerSecond(
-        table == null || lifted ? FULL_BYTES_PER_S : bytesPerSecond(table.runs()));
+    long merging = table == null || lifted ? FULL_BYTES_PER_S : mergeBytesPerSecond(table.runs());
+    limiter.setBytesPerSecond(2 * merging + (flushes > 0 ? flushBytesPerS : 0));
   }
 }

@@ -1,0 +1,77 @@
+package dev.cenotaph.engines.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+
+class DiskPaceTest {
+  private static final long MIB = 1 << 20;
+
+  @Test
+  void rateDoublesWithEveryFiveRunsUpToFullSpeed() {
+    assertThat(DiskPace.mergeBytesPerSecond(0)).isEqualTo(6 * MIB);
+    assertThat(DiskPace.mergeBytesPerSecond(20)).isEqualTo(24 * MIB);
+    assertThat(DiskPace.mergeBytesPerSecond(5000)).isEqualTo(1024 * MIB);
+  }
+
+  @Test
+  void aFlushIsAsFastAsTheWritesDemand() {
+    assertThat(DiskPace.flushBytesPerSecond(Duration.ofHours(1))).isEqualTo(48 * MIB);
+    assertThat(DiskPace.flushBytesPerSecond(Duration.ofSeconds(2))).isEqualTo(360 * MIB);
+    assertThat(DiskPace.flushBytesPerSecond(Duration.ZERO)).isEqualTo(1024 * MIB);
+  }
+
+  @Test
+  void aFlushHasItsAllowanceOnlyWhileItRuns(@TempDir Path data) throws Exception {
+    RocksDB.loadLibrary();
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (Tuning tuning = new Tuning();
+        FlushOptions wait = new FlushOptions();
+        RocksDB db = RocksDB.open(tuning.database, data.toString(), staged(tuning), handles)) {
+      tuning.pace.follow(new Table(db, handles.get(0), tuning));
+      tuning.pace.flushBegan();
+      db.put(tuning.write, new byte[16], new byte[100]);
+      db.flush(wait);
+      assertThat(tuning.pace.limiter.getBytesPerSecond()).isGreaterThanOrEqualTo(60 * MIB);
+
+      tuning.pace.flushEnded();
+      assertThat(tuning.pace.limiter.getBytesPerSecond()).isEqualTo(12 * MIB);
+      assertThat(tuning.pace.limiter.getTotalBytesThrough()).isPositive();
+      tuning.pace.follow(null);
+    }
+  }
+
+  private static List<ColumnFamilyDescriptor> staged(Tuning tuning) {
+    return List.of(
+        new ColumnFamilyDescriptor(
+            RocksDB.DEFAULT_COLUMN_FAMILY, tuning.table(Rocks.Layout.STAGED)));
+  }
+
+  @Test
+  void onlyAFollowedTableIsPacedAndNotWhileLifted(@TempDir Path data) throws IOException {
+    Rocks.Family rows = new Rocks.Family("rows", Rocks.Layout.STAGED);
+    try (Rocks rocks = new Rocks(data, List.of(rows))) {
+      DiskPace pace = new DiskPace();
+      try (RateLimiter limiter = pace.limiter) {
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(1024 * MIB);
+        pace.follow(rocks.table(rows));
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(12 * MIB);
+        pace.lift(true);
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(2048 * MIB);
+        pace.lift(false);
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(12 * MIB);
+      }
+    }
+  }
+}
