@@ -69,7 +69,7 @@ The client now loads them when it is made.
 ## Wrong guesses
 
 - That the disk has a fixed ceiling near 450 MB/s. On another day it took 900 MB/s for 36 s with syncs at 0.5 ms. Its slow spells
-  come from the host.
+  come from the host, and `slow-disks.md` says why they hurt so much.
 - That the sweep's CPU was all of the large subject's effect on other writes.
 
 ## Not built

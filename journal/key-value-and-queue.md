@@ -174,7 +174,7 @@ The real engine, 105,000 puts/s for ten minutes (63M), on a RAM disk at idle pri
 Resting between files looked simplest, as purges already did it. But a merge that overlaps another writes one level-0 file, however
 large, so it never rested. RocksDB's rate limiter in its reads-only mode slows merges and leaves flushes alone. The last row's highest
 rates are a full compaction that began near the end. **The price is reads:** about twice the runs, and from a third more to twice the CPU for a page.
-Six such nodes still write about 200 MB/s at steady state, so a 60 s run, which ends about when merging starts, flatters the disk.
+Six such nodes still write about 200 MB/s at steady state, so a 60 s run, which ends about when merging starts, flatters the disk. `slow-disks.md` follows the limiter further.
 
 ## Reads that queued
 

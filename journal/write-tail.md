@@ -86,3 +86,5 @@ writing less, and every stored byte is still written to a log, to the engine and
 - Pinning nodes to cores in the product (18% less CPU by hand).
 - A beat that follows the machine's load. A fixed 8 ms rules out a p99 of 10 ms at any rate, for clients of a crowded node.
 - Cheaper reads: 5,000 a second take 1.7 cores in the engines.
+
+`beat.md` and `slow-disks.md` take up the first two of those, and the slow spells.
