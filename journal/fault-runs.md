@@ -62,7 +62,7 @@ of five authority nodes had three down for 43 s, and 979 writes outlasted their 
 ## The finished code, on separate machines
 
 The faults were repeated with new seeds and schedules after the frames transport, the relay, packs of blobs and unfilled
-log segments had landed. [The manual](../docs/fault-tests.md#on-separate-machines) has each run.
+log segments had landed: seven runs reached their check, with 27 million events. The manual at commit `84b77c3` has each.
 
 They found no fault of safety. After a one-way cut of 14 s, a machine's stores were still refusing
 writes 9 s after the heal. Longer cuts had healed sooner, which points to TCP's doubling wait between resends: what counts
@@ -79,3 +79,47 @@ clocks had passed, so it takes a purge that ends while the clock is behind. Each
 the check compares the two. We left the check as it is: a certificate with those times would puzzle an auditor too.
 So the authority now reports a purge at no earlier a time than the verification. It does so when it is read, which leaves
 the stored time as the node gave it.
+
+## The frozen code, checked by someone who wrote none of it
+
+Since those runs, the fence index had left the heap and gained seals, an empty store had begun to skip its sweeps, clients had begun
+to batch by the time of day, and a leader to keep snapshots for a slow follower. We read that diff, found nothing to suspect, and
+aimed a run at each. [The manual](../docs/fault-tests.md#on-separate-machines) has all twelve. None had a violation.
+
+The simulator, the bench's checker and the existing workloads had not changed. `PostgresFaultsTest` had only gained assertions.
+
+A run that passes proves little unless the fault hit what it was aimed at, so we looked each time:
+
+| Aim | Evidence, or what went wrong |
+|---|---|
+| The 390 `purged_before_verified` | With the same seed, 1,888 purges got their verification's time, 1,635 of them in `search`. That shows that the mended case arose. |
+| The same schedule | It was rebuilt from the old run's output. When the clocks had been put right was not recorded, so they stayed back for 33 s. Another machine happened to lead. In the first attempt our script was too slow to pause `search` before the power loss, so we ran it twice; both passed. |
+| Power loss while sealing | The loss was triggered by the seal's file appearing. Seals are never synced, and every new one was empty afterwards. One node had a seal's file beside a segment that had lost its last 32 kB. |
+| A kill during an empty start | Kills at 2 to 5 s mostly came before the node had logged anything, since a start is slow on a busy machine. The second run waited for `QUARANTINED` or `SERVING` in the log. No log line or metric says that the sweeps were skipped; we infer it from the conditions. |
+| A slow snapshot transfer | The wiped node loaded the snapshot at entry 10,848 after 83 s, in one transfer. By then the others had one at 16,038. |
+
+Two warnings are only noise. An authority node warns once at each start that the gauge `cenotaph.store.backlog` is already
+registered. With TLS, a store node that is stopped cleanly logs about five `Can't invoke task later as EventLoop rejected it`, as it
+closes its connections.
+
+### A flood of erasures
+
+After 260 calls of 1,000 erasures and the power loss of two machines, the fence group seemed to answer nothing for about 60 s. Its log
+grew by about 1,900 entries in the first 40 s, so it was committing. Barriers passed, and no promise was broken.
+
+Our guess was a retry storm. The client asks another node after 0.3 s, so every call reaches every node, and a copy costs a
+file read for each subject that is already erased. Each node keeps two commands of up to 2 MiB in flight. If those outlast their
+5 s they are still applied, and their room is given to more copies.
+
+| Two authority processes and a store node killed 2 s into the flood; one run each | The store node was back in | All erasures complete in |
+|---|--:|--:|
+| No flood, and no writes | 5 s | |
+| Commands filled to 2 MiB, as in the product | 18 s | About 30 s |
+| Filled to 256 KiB | 21 s | About 37 s |
+
+Smaller commands did not help, so we changed nothing. This lighter fault did not reproduce the whole minute either. In the
+original run the authority's processes were a minute old, the stores were purging, and the leader had hundreds of thousands of
+webhooks to send. We took no profile during it.
+
+Not tried: letting a node's start and its receipts pass the erasures in `Proposer`'s queue; dropping a queued call whose id has been
+applied; and having the client wait longer before it asks a second node when many calls are open.
