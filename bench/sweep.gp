@@ -4,7 +4,7 @@ set xlabel "Thousands of synced writes a second"
 set ylabel "Write latency, ms"
 set xrange [0:*]
 set offsets 0, 50, 0, 0
-set yrange [5:2000]
+set yrange [2:500]
 set logscale y
 set grid
 set key top left reverse Left
