@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInitializer;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -46,6 +48,7 @@ final class CallerLink extends FrameLink {
   private final Target target;
   private final Map<Integer, CallerCall<?, ?>> calls = new ConcurrentHashMap<>();
   private final AtomicInteger lastId = new AtomicInteger();
+  private final CountDownLatch gone = new CountDownLatch(1);
   private volatile Status ending = Status.UNAVAILABLE.withDescription("the connection was lost");
   private @Nullable Channel channel;
   private @Nullable Future<?> keepalive;
@@ -84,6 +87,16 @@ final class CallerLink extends FrameLink {
     later(() -> abandon(Status.UNAVAILABLE.withDescription("the channel was shut down")));
   }
 
+  /** Waits until the link has closed, and needs no further turn of its network thread. */
+  boolean awaitGone(long timeout, TimeUnit unit) throws InterruptedException {
+    return gone.await(timeout, unit);
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    gone.countDown();
+  }
+
   @Override
   void received(Frame frame) throws InvalidProtocolBufferException {
     silentIntervals = 0;
@@ -109,6 +122,9 @@ final class CallerLink extends FrameLink {
       keepalive.cancel(false);
     }
     endCalls();
+    if (channel == null) {
+      gone.countDown();
+    }
   }
 
   private void abandon(Status why) {

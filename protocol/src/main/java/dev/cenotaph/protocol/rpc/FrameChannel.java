@@ -78,7 +78,11 @@ final class FrameChannel extends ManagedChannel {
 
   @Override
   public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
-    return grpc.awaitTermination(timeout, unit);
+    CallerLink last;
+    synchronized (this) {
+      last = link;
+    }
+    return grpc.awaitTermination(timeout, unit) && (last == null || last.awaitGone(timeout, unit));
   }
 
   @Override

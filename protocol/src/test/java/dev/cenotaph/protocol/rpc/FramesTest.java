@@ -111,6 +111,20 @@ class FramesTest {
   }
 
   @Test
+  void channelHasNotTerminatedUntilItsConnectionIsGone() throws Exception {
+    ManagedChannel channel = channel(TOKEN);
+    RowsGrpc.newFutureStub(channel).count(subjectOfLength(1)).get(30, SECONDS);
+    CompletableFuture<Void> threadIsFree = new CompletableFuture<>();
+    NetworkThread.of(channel).execute(threadIsFree::join);
+    try {
+      assertThat(channel.shutdownNow().awaitTermination(200, MILLISECONDS)).isFalse();
+    } finally {
+      threadIsFree.complete(null);
+    }
+    assertThat(channel.awaitTermination(30, SECONDS)).isTrue();
+  }
+
+  @Test
   void unknownTokenIsTurnedAway() {
     assertThat(
             failure(RowsGrpc.newFutureStub(channel("other")).count(subjectOfLength(5 << 20)))
