@@ -21,7 +21,6 @@ import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
-import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.console.ConsoleFiles;
@@ -32,7 +31,6 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.Servers;
 import io.grpc.Server;
-import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,13 +92,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new CsvRoutes())
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
                 .andThen(new BackupRoute(config, replication, audit))));
-    Gauge.builder("cenotaph.fence.position", () -> fences.read(View::position).orElse(0L))
-        .description("Entries of the fence log that this node has applied")
-        .register(node.meters());
-    Gauge.builder("cenotaph.lapses.recorded", () -> fences.read(View::lapseCount).orElse(0L))
-        .description("Times that rows were found after a store had confirmed an erasure")
-        .register(node.meters());
-    ControlMeters.bind(fences, node.meters());
+    StateMeters.bind(fences, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
     replication.start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);

@@ -13,8 +13,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Meters of the erasures that are still owed. They are worked out on the thread that scrapes. */
@@ -76,12 +77,11 @@ final class ErasureMeters {
 
   /** Adds a gauge for each store once it is registered. */
   private void followRegistry() {
-    AtomicLong known = new AtomicLong();
+    Set<String> known = ConcurrentHashMap.newKeySet();
     Runnable look =
         () -> {
-          long stores = state.read(View::storeCount).orElse(0);
-          if (known.getAndSet(stores) != stores) {
-            stores().forEach(store -> addBacklog(store.name()));
+          if (state.read(View::storeCount).orElse(0) > known.size()) {
+            stores().stream().map(StoreStatus::name).filter(known::add).forEach(this::addBacklog);
           }
         };
     state.watch(look);

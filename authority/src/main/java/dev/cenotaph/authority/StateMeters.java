@@ -6,18 +6,26 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.ToLongFunction;
 
-/** Gauges of the alerts, holds and pauses that this node has applied. */
-final class ControlMeters {
+/** Gauges of the fences, lapses, alerts, holds and pauses that this node has applied. */
+final class StateMeters {
   private final StateSource state;
   private final MeterRegistry meters;
 
-  private ControlMeters(StateSource state, MeterRegistry meters) {
+  private StateMeters(StateSource state, MeterRegistry meters) {
     this.state = state;
     this.meters = meters;
   }
 
   static void bind(StateSource state, MeterRegistry meters) {
-    ControlMeters all = new ControlMeters(state, meters);
+    StateMeters all = new StateMeters(state, meters);
+    all.gauge(
+        "cenotaph.fence.position",
+        "Entries of the fence log that this node has applied",
+        View::position);
+    all.gauge(
+        "cenotaph.lapses.recorded",
+        "Times that rows were found after a store had confirmed an erasure",
+        View::lapseCount);
     all.gauge(
         "cenotaph.alerts.open",
         "Erasures that keep failing on a node",
