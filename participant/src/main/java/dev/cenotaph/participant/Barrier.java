@@ -19,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
  *
  * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. Time
- * decides only when to ask, and whom ({@link MemberRoute}).
+ * decides only when to ask ({@link Rhythm}), and whom ({@link MemberRoute}).
  *
  * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
- * to all if it is slow to pass. Rounds are spaced while several callers share them. A client sends
- * its next batch when its last is answered, so that paces the clients' messages too.
+ * to all if it is slow to pass.
  *
  * <p>A {@link Relay}'s answer stands for a majority's, and passes a round by itself.
  */
@@ -33,12 +32,6 @@ final class Barrier {
 
   /** A round sent only to a majority is followed by one to all if it has not passed by then. */
   private static final long HEDGE_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** A lone caller gains nothing by waiting, so its rounds may come this many times as often. */
-  private static final int HASTE_WHEN_ALONE = 16;
-
-  /** Callers count as several for this long after a round that served more than one. */
-  private static final long CROWD_MEMORY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** What a barrier tells its owner. */
   interface Listener {
@@ -60,7 +53,7 @@ final class Barrier {
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
-  private final long intervalNanos;
+  private final Rhythm rhythm;
   private final HeldLease lease;
   private final Listener listener;
   private final Quorum quorum;
@@ -78,8 +71,6 @@ final class Barrier {
 
   private boolean wanted;
   private long wantedAt;
-  private long allowedAt;
-  private long crowdedUntil;
   private long timerAt;
   private boolean timerSet;
   private boolean askAll = true;
@@ -95,7 +86,7 @@ final class Barrier {
       Loop loop,
       AuthorityLink link,
       FenceLog fences,
-      Duration interval,
+      Rhythm rhythm,
       HeldLease lease,
       Listener listener) {
     this.lease = lease;
@@ -103,13 +94,11 @@ final class Barrier {
     this.link = link;
     this.fences = fences;
     this.listener = listener;
-    intervalNanos = interval.toNanos();
+    this.rhythm = rhythm;
     quorum = new Quorum(fences, link.members());
     members = new MemberRoute(link, quorum);
     sentAt = loop.nanos();
     sentToAllAt = sentAt;
-    crowdedUntil = sentAt;
-    allowedAt = sentAt;
     // A lease rests on what the authority itself remembers having answered.
     relay = link.hasRelay() && lease.lengthMs() == 0 ? new RelayRoute(loop) : null;
   }
@@ -155,7 +144,7 @@ final class Barrier {
     return roster;
   }
 
-  /** Sends the next round as soon as the cap on their rate allows. */
+  /** Sends the next round as soon as the rhythm allows. */
   void request() {
     requestAt(loop.nanos());
   }
@@ -189,7 +178,7 @@ final class Barrier {
       return;
     }
     long hedgeNanos = lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS;
-    long dueAt = wanted ? allowedAt + Math.max(0, wantedAt - allowedAt) : sentAt + hedgeNanos;
+    long dueAt = wanted ? rhythm.allowedFrom(wantedAt) : sentAt + hedgeNanos;
     if (dueAt - loop.nanos() <= 0) {
       send(incarnation);
     } else if (!timerSet || dueAt - timerAt < 0) {
@@ -205,14 +194,7 @@ final class Barrier {
   }
 
   private void send(Incarnation from) {
-    if (listener.sending() > 1) {
-      crowdedUntil = loop.nanos() + CROWD_MEMORY_NANOS;
-    }
-    long gapNanos =
-        loop.nanos() - crowdedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
-    // After a lull the next round may follow sooner, for the stragglers of a burst.
-    long unusedNanos = Math.min(loop.nanos() - allowedAt, gapNanos / 2);
-    allowedAt = loop.nanos() + gapNanos - unusedNanos;
+    rhythm.sending(listener.sending());
     lastWasRelayed = wanted && !askAll && relay != null && relay.prompt();
     // A round that nobody wanted is the hedge.
     boolean toAll = !lastWasRelayed && (askAll || !wanted || overdue.at(loop.nanos()));
@@ -221,8 +203,10 @@ final class Barrier {
     sent++;
     sentAt = loop.nanos();
     overdue.sent(sent, sentAt);
-    sentToAll = toAll ? sent : sentToAll;
-    sentToAllAt = toAll ? sentAt : sentToAllAt;
+    if (toAll) {
+      sentToAll = sent;
+      sentToAllAt = sentAt;
+    }
     BarrierRequest.Builder draft =
         BarrierRequest.newBuilder()
             .setRound(sent)

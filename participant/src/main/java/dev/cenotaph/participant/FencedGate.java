@@ -65,12 +65,12 @@ final class FencedGate implements Gate {
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
 
-  FencedGate(Loop loop, Settings settings, Admission admission, Node node) {
+  FencedGate(Loop loop, Settings settings, Admission admission, Rhythm rhythm, Node node) {
     this.loop = loop;
     this.settings = settings;
     this.admission = admission;
     this.node = node;
-    rhythm = new Rhythm(loop);
+    this.rhythm = rhythm;
   }
 
   long heldBytes() {
@@ -135,7 +135,7 @@ final class FencedGate implements Gate {
     release(node.lease().covers());
   }
 
-  private void seekPassage(long dueAt) {
+  private void seekPassage(long wantedAt) {
     if (node.condition() == Condition.SERVING && node.lease().covers()) {
       roundStarting();
       // Asked again, because the lease covers only what had arrived when it was checked.
@@ -144,7 +144,7 @@ final class FencedGate implements Gate {
         return;
       }
     }
-    node.barrier().requestAt(dueAt);
+    node.barrier().requestAt(wantedAt);
   }
 
   private void release(boolean onLease) {
@@ -221,7 +221,7 @@ final class FencedGate implements Gate {
     AtomicBoolean asked = write ? writeAsked : readAsked;
     // A write's round is due soon enough for a read.
     if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {
-      loop.execute(() -> seekPassage(rhythm.dueAt(write)));
+      loop.execute(() -> seekPassage(rhythm.wantedAt(write)));
     }
   }
 

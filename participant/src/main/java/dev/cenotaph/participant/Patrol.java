@@ -140,7 +140,7 @@ final class Patrol {
   }
 
   private void remove(PatrolPass.Builder current, Step step) {
-    ReadFilter fences = post.tools().fences();
+    ReadFilter fences = new Judge(post.fences());
     post.tools()
         .engineWorker()
         .call(

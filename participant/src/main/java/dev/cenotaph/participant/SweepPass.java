@@ -28,7 +28,6 @@ final class SweepPass {
       Worker engineWorker,
       Worker commitWorker,
       Verifier verifier,
-      ReadFilter fences,
       Drain drain,
       Pace pace,
       Brakes brakes) {}

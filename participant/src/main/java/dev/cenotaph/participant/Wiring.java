@@ -42,12 +42,12 @@ final class Wiring {
             .build();
     Worker spooler = new Worker(env.loops().apply("audit-spool"), loop);
     audit = new AuditShipper(link, calls, spool, spooler, source);
-    Judge judge = new Judge(fences);
     Drain drain = new Drain(loop);
     Pace pace = new Pace(loop);
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
-    barrier = new Barrier(loop, link, fences, settings.barrierInterval(), lease, node);
+    Rhythm rhythm = new Rhythm(loop, settings.barrierInterval());
+    barrier = new Barrier(loop, link, fences, rhythm, lease, node);
     relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
@@ -57,8 +57,8 @@ final class Wiring {
       mirror = null;
     }
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum());
-    Admission admission = new Admission(loop, judge, drain, pace, audit, env.metrics());
-    gate = new FencedGate(loop, settings, admission, node);
+    Admission admission = new Admission(loop, new Judge(fences), drain, pace, audit, env.metrics());
+    gate = new FencedGate(loop, settings, admission, rhythm, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
     tools =
         new SweepPass.Tools(
@@ -68,7 +68,6 @@ final class Wiring {
                 ? new Worker(env.loops().apply("commit"), loop)
                 : engineWorker,
             storage.verifier(),
-            judge,
             drain,
             pace,
             new Brakes(loop, identity.store().shards()));
