@@ -87,10 +87,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   /** Says what the node's files have been swept and purged of, so it reads the disk. */
   private StartRequest startRequest() throws IOException {
-    return StartRequest.newBuilder()
-        .setClusterId(identity.clusterId())
-        .setNode(identity.node())
-        .setBootId(parts.bootId)
+    return introduction()
         .setLeaseMs(parts.lease.lengthMs())
         .setProgress(parts.tools.engine().progress().toMessage())
         .setPurged((custody == null ? Positions.NONE : custody.purger().purged()).toMessage())
@@ -187,13 +184,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   /** Serves nothing until the saga has compared its progress with the recovered authority's. */
   private void rejoin() {
     stand(Standing.RECOVERED);
-    StartRequest request =
-        StartRequest.newBuilder()
-            .setClusterId(identity.clusterId())
-            .setNode(identity.node())
-            .setBootId(parts.bootId)
-            .setReplaces(NO_INCARNATION)
-            .build();
+    StartRequest request = introduction().setReplaces(NO_INCARNATION).build();
     parts.calls.call(
         member -> env.link().start(member, request),
         record -> {
@@ -208,6 +199,13 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
           }
           advance();
         });
+  }
+
+  private StartRequest.Builder introduction() {
+    return StartRequest.newBuilder()
+        .setClusterId(identity.clusterId())
+        .setNode(identity.node())
+        .setBootId(parts.bootId);
   }
 
   private Incarnation self(StartReply record) {
@@ -250,19 +248,20 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         LOG.error("{} is {}, and refuses every request", identity.node(), now);
       }
     }
-    if (standing == Standing.CURRENT && !parts.divergence.diverged()) {
+    if (inGoodStanding()) {
       parts.relay.release();
     }
     parts.gate.release();
     if (parts.mirror != null) {
       parts.mirror.advance(condition);
     }
-    if (saga != null
-        && parts.barrier.passed() > 0
-        && standing == Standing.CURRENT
-        && !parts.divergence.diverged()) {
+    if (saga != null && parts.barrier.passed() > 0 && inGoodStanding()) {
       saga.advance(parts.barrier.directives());
     }
+  }
+
+  private boolean inGoodStanding() {
+    return standing == Standing.CURRENT && !parts.divergence.diverged();
   }
 
   private Condition assess() {
