@@ -56,7 +56,6 @@ final class WriteStream {
   private long reopenAtNanos = System.nanoTime();
   private Outcome unsent;
   private boolean crowded;
-  private boolean ticking;
   private long overlapUntilNanos = System.nanoTime();
   private boolean closed;
 
@@ -89,10 +88,8 @@ final class WriteStream {
       if (call != null) {
         call.sent.expire(now - deadlineNanos, timedOut, ended);
       }
-      ticking = true;
-      opening = advance(now);
-      ticking = false;
-      busy = !queue.isEmpty() || (call != null && !call.sent.isEmpty());
+      opening = advance(now, /* onBeat= */ true);
+      busy = busy();
     }
     open(opening);
     PendingWrite.deliver(ended, budget);
@@ -115,23 +112,27 @@ final class WriteStream {
       if (closed) {
         return false;
       }
-      if (!queue.isEmpty() || (call != null && !call.sent.isEmpty())) {
+      if (busy()) {
         overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
       }
       queue.add(pending);
       queuedBytes += pending.bytes;
       queuedUrgent += pending.urgent ? 1 : 0;
-      opening = advance(pending.queuedAtNanos);
+      opening = advance(pending.queuedAtNanos, /* onBeat= */ false);
     }
     open(opening);
     ticker.wake();
     return true;
   }
 
+  private boolean busy() {
+    return !queue.isEmpty() || (call != null && !call.sent.isEmpty());
+  }
+
   /** Sends what is due, or returns a new call for the caller to open outside the lock. */
-  private @Nullable Call advance(long nowNanos) {
+  private @Nullable Call advance(long nowNanos, boolean onBeat) {
     if (call != null) {
-      flush(call, nowNanos);
+      flush(call, nowNanos, onBeat);
       return null;
     }
     if (queue.isEmpty() || nowNanos - reopenAtNanos < 0) {
@@ -150,12 +151,16 @@ final class WriteStream {
     opening.rpc.request(Integer.MAX_VALUE);
     synchronized (this) {
       opening.started = true;
-      flush(opening, System.nanoTime());
+      flush(opening);
     }
   }
 
-  private void flush(Call on, long nowNanos) {
-    while (on.equals(call) && on.started && due(on, nowNanos) && on.rpc.isReady()) {
+  private void flush(Call on) {
+    flush(on, System.nanoTime(), /* onBeat= */ false);
+  }
+
+  private void flush(Call on, long nowNanos, boolean onBeat) {
+    while (on.equals(call) && on.started && due(on, nowNanos, onBeat) && on.rpc.isReady()) {
       List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
       WriteBatch.Builder batch = WriteBatch.newBuilder();
       int bytes = 0;
@@ -170,16 +175,16 @@ final class WriteStream {
     }
   }
 
-  private boolean due(Call on, long nowNanos) {
+  private boolean due(Call on, long nowNanos, boolean onBeat) {
     if (queue.isEmpty()) {
       return false;
     }
-    if (ticking && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_ON_BEAT) {
+    if (onBeat && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_ON_BEAT) {
       return true;
     }
     if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
       return queue.size() >= WORTHWHILE_WHEN_CROWDED
-          || (ticking && lingered(on, nowNanos - queue.element().queuedAtNanos));
+          || (onBeat && lingered(on, nowNanos - queue.element().queuedAtNanos));
     }
     return !on.sent.awaitsReply()
         || queue.size() >= WORTHWHILE_WRITES
@@ -219,7 +224,7 @@ final class WriteStream {
     @Override
     public void onReady() {
       synchronized (WriteStream.this) {
-        flush(this, System.nanoTime());
+        flush(this);
       }
     }
 
@@ -237,7 +242,7 @@ final class WriteStream {
         for (Rejection rejection : reply.getRejectionsList()) {
           sent.answer(rejection.getId(), 1, Outcomes.of(connection.node(), rejection), ended);
         }
-        flush(this, System.nanoTime());
+        flush(this);
       }
       PendingWrite.deliver(ended, budget);
     }
