@@ -6,16 +6,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Answers an HTTP call later, without holding a thread while it waits at the gate. */
-final class Answers {
+final class Later {
   /** Writes the answer, and may block. */
   interface Writer<T> {
     void write(T result) throws IOException;
   }
 
-  private Answers() {}
+  private Later() {}
 
   /** Moves to one of the server's threads first, even to fail, since the node's must not block. */
-  static <T> void when(Context context, CompletableFuture<T> result, Writer<T> writer) {
+  static <T> void answer(Context context, CompletableFuture<T> result, Writer<T> writer) {
     context.future(
         () ->
             result.whenCompleteAsync(
