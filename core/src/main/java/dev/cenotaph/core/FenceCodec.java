@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
@@ -19,7 +20,7 @@ final class FenceCodec {
   /** What a length byte can say, so that a torn record is read and then fails its check. */
   static final int MAX_ID_BYTES = 255;
 
-  static final int MAX_RECORD_BYTES = 1 + 128 + 10 + 4;
+  static final int MAX_RECORD_BYTES = 1 + Ids.MAX_LENGTH + 10 + 4;
 
   private static final int UUID_LENGTH = 36;
   private static final int HALF_UUID_LENGTH = 18;
@@ -83,7 +84,7 @@ final class FenceCodec {
     return others == 4 && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-';
   }
 
-  /** A start spells out every id in the log, and by way of a string that takes most of its time. */
+  /** A start spells out every id in the log, and making strings would take most of its time. */
   private static byte[] uuid(long high, long low) {
     byte[] id = DASHES.clone();
     LONGS.set(id, 0, hex(high >>> 32));
