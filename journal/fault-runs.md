@@ -100,7 +100,7 @@ A run that passes proves little unless the fault hit what it was aimed at, so we
 
 Two warnings are only noise. An authority node warns once at each start that the gauge `cenotaph.store.backlog` is already
 registered. With TLS, a store node that is stopped cleanly logs about five `Can't invoke task later as EventLoop rejected it`, as it
-closes its connections.
+closes its connections. Both have since been mended.
 
 ### A flood of erasures
 

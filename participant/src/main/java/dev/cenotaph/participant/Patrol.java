@@ -24,7 +24,7 @@ final class Patrol {
   /** While an erasure waits for a clean pass. */
   private static final int HURRIED_PERCENT = 25;
 
-  /** A stretch that took longer was probably paused, and earns no longer a rest. */
+  /** A stretch that took longer was probably paused, and earns no extra rest. */
   private static final long LONGEST_WORK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long LONGEST_NAP_NANOS = Duration.ofMillis(500).toNanos();
