@@ -75,6 +75,26 @@ No limit, seed, fault schedule or existing workload file was relaxed, and the be
 | The bench's timers round up to 1 ms; counts go in batches; its handling of an acknowledgement left the network thread | The recorded times are still those of the real calls |
 | Two mutants quote new lines | Same meaning |
 
+## Pacing and slow transfers
+
+The changes from 3781540 through 5f46976 were read against Ratis 3.3.0's source and RocksDB's. For RocksDB the native source at
+hand was 9.7's, which cannot abort compactions, so the rows marked "run" were tried on 11.8.1. The source of Netty and gRPC was not opened.
+No product code that calls Lucene, PostgreSQL or Redis had changed.
+
+**One mismatch.** We had stopped redialling a follower during a snapshot, and left that to Ratis's timeout. But
+`StreamObserverWithTimeout` ignores a timeout once the last chunk is sent, and `GrpcLogAppender` then waits for the answers with no
+limit and no keep-alive. If the follower's machine died while it synced the snapshot, the leader did not call it again until an
+election or the system's own TCP probe. In `SlowTransferTest` it was still waiting after 90 s. The longer patience now has an end.
+
+| What matched | How we know |
+|---|---|
+| A flush's two file events come in pairs, also if the file is empty or fails. Listeners run without the database's mutex. | Source. Run: none was left open after 6,667 flushes. |
+| An aborted merge or a cancelled purge leaves no table file for the next purge to wait on, and no background error | Run, at four points of a merge |
+| Purges, flushes and checkpoints can overlap, though a purge changes options from a listener | Run for 60 s: 68 purges, and 4,611 checkpoints that all opened |
+| Merges go on while a purge rests. RocksDB allows a second compaction only from 20 runs. | Source. Run: at most 23 runs in 400 flushes. |
+| A request that is larger than a lowered rate's refill is granted in parts. With `strict_bytes_per_sync`, a failed write-back fails the file. | Source |
+| The index that `takeSnapshot` returns never falls or passes the applied one. A purge keeps the entry before a laggard's next. | Source |
+
 ## The signing key on disk
 
 It is in clear in the audit group's log, snapshots and working table, in backups, and in a recovery's working copies. Backups

@@ -31,9 +31,10 @@ Only the chosen one was built.
 - **One entry more stays.** An append names the entry before its own, and Ratis finds that in the log or in the *newest*
   snapshot. A log purged exactly through the sent snapshot would cost a second transfer.
 - **Our own redialling could undo it.** A follower is silent while it syncs what it has received, and 3 s of silence got it a
-  new connection, which ends the transfer. A transfer that has been answered at all is now left to Ratis's timeout of 24 s.
+  new connection, which ends the transfer. A transfer that has been answered at all now has 24 s more, and 1 s for each 10 MB.
+  At first it was left to Ratis's timeout, which does not cover the last chunks (`library-review.md`).
 
 ## Not done
 
 A new leader starts the transfer again. No run has combined an audit log of many gigabytes with a real storm, so the time that
-a catch-up takes is not measured, and the longer patience during the sync has no test of its own.
+a catch-up takes is not measured.

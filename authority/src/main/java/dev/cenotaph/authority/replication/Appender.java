@@ -12,6 +12,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.Timestamp;
@@ -29,13 +30,27 @@ import org.jspecify.annotations.Nullable;
  * <p>It has the {@link Retention} keep what a follower needs once that is sent a snapshot.
  */
 final class Appender extends GrpcLogAppender {
+  /** As long as Ratis gives each chunk of a snapshot while more are to be sent. */
+  private static final Duration LEAST_TRANSFER_GRACE = Duration.ofSeconds(24);
+
+  private static final long SLOW_SYNC_BYTES_PER_S = 10_000_000;
+
   private final AwaitForSignal signal = new KeptSignal();
   private final LongSupplier reached = this::reached;
   private volatile long toldCommitIndex = RaftLog.INVALID_LOG_INDEX;
   private volatile long sentSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
 
   /** Null unless a snapshot is being sent. */
-  private volatile @Nullable Timestamp transferBegan;
+  private volatile @Nullable Transfer transfer;
+
+  /** The grace is how long the follower may be silent, once it has begun to answer. */
+  private record Transfer(Timestamp began, Duration grace) {
+    static Transfer of(SnapshotInfo snapshot) {
+      long bytes = snapshot.getFiles().stream().mapToLong(FileInfo::getFileSize).sum();
+      return new Transfer(
+          Timestamp.currentTime(), LEAST_TRANSFER_GRACE.plusSeconds(bytes / SLOW_SYNC_BYTES_PER_S));
+    }
+  }
 
   /** Ratis's loses a signal that comes just before the wait, which then lasts a heartbeat. */
   private static final class KeptSignal extends AwaitForSignal {
@@ -86,7 +101,7 @@ final class Appender extends GrpcLogAppender {
     SnapshotInfo snapshot = super.shouldInstallSnapshot();
     if (snapshot != null) {
       sentSnapshotIndex = snapshot.getIndex();
-      transferBegan = Timestamp.currentTime();
+      transfer = Transfer.of(snapshot);
       machine().retention().keepFor(getFollowerId().toString(), reached);
     }
     return snapshot;
@@ -110,7 +125,7 @@ final class Appender extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
-    transferBegan = null;
+    transfer = null;
     boolean idle = !hasPendingDataRequests();
     long commitIndex = getRaftLog().getLastCommittedIndex();
     AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
@@ -136,14 +151,15 @@ final class Appender extends GrpcLogAppender {
 
   /**
    * A follower says nothing while it syncs a large snapshot, and a new connection would start the
-   * transfer again. So one that has begun to answer is left to Ratis's own timeout.
+   * transfer again. The grace must end, because Ratis waits for the last answers with no timeout.
    */
   private Duration silence() {
     Timestamp heard = getFollower().getLastRpcResponseTime();
-    Timestamp began = transferBegan;
-    return began != null && heard.compareTo(began) > 0
-        ? Duration.ZERO
-        : Duration.ofMillis(heard.elapsedTimeMs());
+    Duration silence = Duration.ofMillis(heard.elapsedTimeMs());
+    Transfer current = transfer;
+    return current != null && heard.compareTo(current.began()) > 0
+        ? silence.minus(current.grace())
+        : silence;
   }
 
   private RatisMachine machine() {

@@ -13,11 +13,12 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A snapshot is still on its way to an emptied member when the leader has taken several more. */
+/** A snapshot stalls on its way to an emptied member. */
 class SlowTransferTest {
   private static final String CHUNK_ARRIVES = "RaftServerImpl.installSnapshot";
   private static final int COMMANDS_A_BURST = 8;
@@ -34,12 +35,8 @@ class SlowTransferTest {
   void theMemberNeedsNoSecondSnapshotAndTheLeaderThenFreesItsDisk(@TempDir Path root)
       throws Exception {
     try (Cluster cluster = new Cluster(root, 3)) {
-      cluster.snapshots = new SnapshotInterval(1000, 8 << 20);
-      int leader = cluster.startAll().leader();
-      int emptied = (leader + 1) % 3;
-      cluster.stop(emptied);
-      cluster.wipe(emptied);
-      burst(cluster, leader);
+      int leader = start(cluster);
+      int emptied = emptyFollowerOf(cluster, leader);
 
       CodeInjectionForTesting.put(CHUNK_ARRIVES, (local, remote, request) -> arrives(request[0]));
       try {
@@ -61,6 +58,51 @@ class SlowTransferTest {
       Cluster.await("two snapshots", () -> new File(group, "snapshots").list().length == 2);
       Cluster.await("a purge", () -> firstEntry(group) > sent);
     }
+  }
+
+  /** So it looks to the leader when the member's machine dies while it syncs the snapshot. */
+  @Test
+  void aTransferWhoseLastChunkIsNeverAnsweredStartsAgain(@TempDir Path root) throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      int leader = start(cluster);
+      int emptied = emptyFollowerOf(cluster, leader);
+
+      CodeInjectionForTesting.put(
+          CHUNK_ARRIVES, (local, remote, request) -> loseLastChunkOnce(request[0]));
+      try {
+        cluster.start(emptied);
+        Cluster.await("the last chunk", stalled::isDone);
+        Cluster.await("the leader to hang up", released::isDone);
+        assertThat(cluster.read(emptied)).hasSize(commands);
+      } finally {
+        released.complete(true);
+        CodeInjectionForTesting.remove(CHUNK_ARRIVES);
+      }
+    }
+  }
+
+  private static int start(Cluster cluster) throws Exception {
+    cluster.snapshots = new SnapshotInterval(1000, 8 << 20);
+    return cluster.startAll().leader();
+  }
+
+  /** Returns a member that is stopped, and will need a snapshot. */
+  private int emptyFollowerOf(Cluster cluster, int leader) throws Exception {
+    int emptied = (leader + 1) % 3;
+    cluster.stop(emptied);
+    cluster.wipe(emptied);
+    burst(cluster, leader);
+    return emptied;
+  }
+
+  private boolean loseLastChunkOnce(Object request) {
+    boolean last = ((InstallSnapshotRequestProto) request).getSnapshotChunk().getDone();
+    if (last && stalled.complete(true)) {
+      Context.current().addListener(cancelled -> released.complete(true), Runnable::run);
+      released.join();
+      throw new IllegalStateException("The chunk is lost");
+    }
+    return true;
   }
 
   private boolean arrives(Object request) {
