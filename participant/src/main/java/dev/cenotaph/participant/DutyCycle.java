@@ -57,6 +57,12 @@ public final class DutyCycle implements Throttle {
     stintBytes.addAndGet(bytes);
   }
 
+  /** About the slow disk's rate while gentle, and unlimited once there are no rests. */
+  @Override
+  public long bytesPerSecond() {
+    return (long) (1e9 / NANOS_PER_BYTE / (1 - share.getAsDouble()));
+  }
+
   @Override
   public void rest() {
     long startNanos = nanos.getAsLong();

@@ -16,6 +16,11 @@ public interface Throttle {
   /** Says how much the work has written, so that the next rest can spare the disk. */
   default void wrote(long bytes) {}
 
+  /** How fast to write during a step that is too large to be one burst. */
+  default long bytesPerSecond() {
+    return Long.MAX_VALUE;
+  }
+
   /** The same pace, with a check before each rest that may throw to stop the work. */
   default Throttle after(Runnable check) {
     Throttle pace = this;
@@ -29,6 +34,11 @@ public interface Throttle {
       @Override
       public void wrote(long bytes) {
         pace.wrote(bytes);
+      }
+
+      @Override
+      public long bytesPerSecond() {
+        return pace.bytesPerSecond();
       }
     };
   }

@@ -22,6 +22,13 @@ class DutyCycleTest {
   }
 
   @Test
+  void aLargeStepIsSlowedUntilTheRestsEnd() {
+    assertThat(new DutyCycle(() -> 0, () -> 0.5).after(() -> {}).bytesPerSecond())
+        .isEqualTo(100_000_000);
+    assertThat(new DutyCycle(() -> 0, () -> 1).bytesPerSecond()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void shareRisesFromGentleToAllAndStaysBetweenThem() {
     assertThat(DutyCycle.shareAt(-3)).isEqualTo(DutyCycle.GENTLE);
     assertThat(DutyCycle.shareAt(0.5)).isCloseTo(0.32, within(0.01));

@@ -1,8 +1,6 @@
 package dev.cenotaph.engines.kv;
 
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTION_BEGIN;
-import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED;
-import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_FLUSH_COMPLETED;
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED;
 
@@ -14,18 +12,16 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompactionReason;
-import org.rocksdb.FlushJobInfo;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationInfo;
-import org.rocksdb.TableFileCreationReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites a whole table at a throttle's pace, by resting that compaction's thread before each
- * file. The {@link DiskPace}, which it keeps up to date, is lifted between those rests.
+ * file. Between those rests, the {@link DiskPace} allows it the throttle's rate.
  */
 final class Compactor extends AbstractEventListener {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -37,12 +33,7 @@ final class Compactor extends AbstractEventListener {
   private volatile int jobId = -1;
 
   Compactor(DiskPace pace) {
-    super(
-        ON_FLUSH_COMPLETED,
-        ON_COMPACTION_BEGIN,
-        ON_COMPACTION_COMPLETED,
-        ON_TABLE_FILE_CREATION_STARTED,
-        ON_TABLE_FILE_CREATED);
+    super(ON_COMPACTION_BEGIN, ON_TABLE_FILE_CREATION_STARTED, ON_TABLE_FILE_CREATED);
     this.pace = pace;
   }
 
@@ -55,7 +46,7 @@ final class Compactor extends AbstractEventListener {
       options.setCanceled(false);
       job = new Job(table, options, throttle);
       try {
-        pace.lift(true);
+        pace.allowRewrite(throttle.bytesPerSecond());
         // It can begin only while no merge runs, and paced merges may follow each other for ever.
         if (pace.follows(table)) {
           table.abortMerges();
@@ -68,20 +59,10 @@ final class Compactor extends AbstractEventListener {
         throw e;
       } finally {
         job = null;
-        pace.lift(false);
+        pace.allowRewrite(0);
         resumeMerges(table);
       }
     }
-  }
-
-  @Override
-  public void onFlushCompleted(RocksDB db, FlushJobInfo info) {
-    pace.update();
-  }
-
-  @Override
-  public void onCompactionCompleted(RocksDB db, CompactionJobInfo info) {
-    pace.update();
   }
 
   @Override
@@ -99,26 +80,20 @@ final class Compactor extends AbstractEventListener {
 
   @Override
   public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
-    if (file.getReason() == TableFileCreationReason.FLUSH) {
-      pace.flushBegan();
-    }
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
-      pace.lift(false);
+      pace.allowRewrite(0);
       try {
         current.throttle().rest();
       } catch (CancellationException e) {
         current.options().setCanceled(true);
       }
-      pace.lift(true);
+      pace.allowRewrite(current.throttle().bytesPerSecond());
     }
   }
 
   @Override
   public void onTableFileCreated(TableFileCreationInfo file) {
-    if (file.getReason() == TableFileCreationReason.FLUSH) {
-      pace.flushEnded();
-    }
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
       current.throttle().wrote(file.getFileSize());

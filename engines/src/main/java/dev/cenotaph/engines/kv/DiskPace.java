@@ -1,16 +1,28 @@
 package dev.cenotaph.engines.kv;
 
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_FLUSH_COMPLETED;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED;
+
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.CompactionJobInfo;
+import org.rocksdb.FlushJobInfo;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TableFileCreationBriefInfo;
+import org.rocksdb.TableFileCreationInfo;
+import org.rocksdb.TableFileCreationReason;
 
 /**
  * How fast a table's merges and flushes may go. Unpaced, they take the whole disk, and the write
  * logs' syncs wait behind them. Each rate rises with the work that waits, so it settles where it
  * just keeps up, whatever the load. Thread-safe.
  */
-final class DiskPace {
+final class DiskPace extends AbstractEventListener {
   /** Merging starts at this many runs, and takes this many at a time. */
   static final int MERGED_RUNS = 10;
 
@@ -36,10 +48,19 @@ final class DiskPace {
           RateLimiterMode.ALL_IO);
 
   private @Nullable Table table;
-  private boolean lifted;
+  private long mergeBytesPerS = FULL_BYTES_PER_S;
+  private long rewriteBytesPerS;
   private int flushes;
   private long flushBytesPerS;
   private long flushBeganNanos = System.nanoTime();
+
+  DiskPace() {
+    super(
+        ON_TABLE_FILE_CREATION_STARTED,
+        ON_TABLE_FILE_CREATED,
+        ON_FLUSH_COMPLETED,
+        ON_COMPACTION_COMPLETED);
+  }
 
   static long mergeBytesPerSecond(int runs) {
     double doublings = Math.max(0, runs - MERGED_RUNS) / RUNS_TO_DOUBLE;
@@ -51,38 +72,67 @@ final class DiskPace {
     return (long) Math.min(Math.max(rate, LEAST_FLUSH_BYTES_PER_S), FULL_BYTES_PER_S);
   }
 
-  synchronized void flushBegan() {
-    long now = System.nanoTime();
-    flushBytesPerS = flushBytesPerSecond(Duration.ofNanos(now - flushBeganNanos));
-    flushBeganNanos = now;
-    flushes++;
-    update();
-  }
-
-  synchronized void flushEnded() {
-    flushes--;
-    update();
-  }
-
   /** Paces a database by this table of it. Null must come before the table is closed. */
   synchronized void follow(@Nullable Table paced) {
     table = paced;
-    update();
+    countRuns();
   }
 
   synchronized boolean follows(Table other) {
     return table != null && table.handle.equals(other.handle);
   }
 
-  /** Lets compactions run at full speed, or paces them again. */
-  synchronized void lift(boolean lift) {
-    lifted = lift;
-    update();
+  /** Adds this rate to that of the merges, until it is called with 0. */
+  synchronized void allowRewrite(long bytesPerS) {
+    rewriteBytesPerS = bytesPerS;
+    setRate();
   }
 
-  /** For whenever the number of runs may have changed. */
-  synchronized void update() {
-    long merging = table == null || lifted ? FULL_BYTES_PER_S : mergeBytesPerSecond(table.runs());
-    limiter.setBytesPerSecond(2 * merging + (flushes > 0 ? flushBytesPerS : 0));
+  @Override
+  public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
+    if (file.getReason() == TableFileCreationReason.FLUSH) {
+      flushBegan();
+    }
+  }
+
+  @Override
+  public void onTableFileCreated(TableFileCreationInfo file) {
+    if (file.getReason() == TableFileCreationReason.FLUSH) {
+      flushEnded();
+    }
+  }
+
+  @Override
+  public void onFlushCompleted(RocksDB db, FlushJobInfo info) {
+    countRuns();
+  }
+
+  @Override
+  public void onCompactionCompleted(RocksDB db, CompactionJobInfo info) {
+    countRuns();
+  }
+
+  synchronized void flushBegan() {
+    long now = System.nanoTime();
+    flushBytesPerS = flushBytesPerSecond(Duration.ofNanos(now - flushBeganNanos));
+    flushBeganNanos = now;
+    flushes++;
+    setRate();
+  }
+
+  synchronized void flushEnded() {
+    flushes--;
+    setRate();
+  }
+
+  private synchronized void countRuns() {
+    mergeBytesPerS = table == null ? FULL_BYTES_PER_S : mergeBytesPerSecond(table.runs());
+    setRate();
+  }
+
+  private void setRate() {
+    long compacting =
+        mergeBytesPerS + Math.min(rewriteBytesPerS, FULL_BYTES_PER_S - mergeBytesPerS);
+    limiter.setBytesPerSecond(2 * compacting + (flushes > 0 ? flushBytesPerS : 0));
   }
 }

@@ -56,14 +56,14 @@ final class Tuning implements AutoCloseable {
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
-  final DiskPace pace = new DiskPace();
+  final DiskPace pace = own(new DiskPace());
   final Compactor compactor = own(new Compactor(pace));
 
   final DBOptions database =
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
-          .setListeners(List.of(compactor))
+          .setListeners(List.of(pace, compactor))
           .setRateLimiter(own(pace.limiter))
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)

@@ -59,17 +59,19 @@ class DiskPaceTest {
   }
 
   @Test
-  void onlyAFollowedTableIsPacedAndNotWhileLifted(@TempDir Path data) throws IOException {
+  void onlyAFollowedTableIsPacedAndARewriteAddsItsRate(@TempDir Path data) throws IOException {
     Rocks.Family rows = new Rocks.Family("rows", Rocks.Layout.STAGED);
     try (Rocks rocks = new Rocks(data, List.of(rows))) {
-      DiskPace pace = new DiskPace();
-      try (RateLimiter limiter = pace.limiter) {
+      try (DiskPace pace = new DiskPace();
+          RateLimiter limiter = pace.limiter) {
         assertThat(limiter.getBytesPerSecond()).isEqualTo(1024 * MIB);
         pace.follow(rocks.table(rows));
         assertThat(limiter.getBytesPerSecond()).isEqualTo(12 * MIB);
-        pace.lift(true);
+        pace.allowRewrite(50 * MIB);
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(112 * MIB);
+        pace.allowRewrite(Long.MAX_VALUE);
         assertThat(limiter.getBytesPerSecond()).isEqualTo(2048 * MIB);
-        pace.lift(false);
+        pace.allowRewrite(0);
         assertThat(limiter.getBytesPerSecond()).isEqualTo(12 * MIB);
       }
     }
