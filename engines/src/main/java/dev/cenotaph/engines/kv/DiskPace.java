@@ -34,8 +34,8 @@ final class DiskPace extends AbstractEventListener {
 
   private static final Duration REFILL = Duration.ofMillis(20);
 
-  /** A flush has a third of the time in which its memtable filled. */
-  private static final double FLUSH_BYTES_PER_FILL = 3.0 * Tuning.STAGED_MEMTABLE_BYTES;
+  /** A flush goes this many times as fast as its rows arrived. */
+  private static final double FLUSH_SPEED = 2;
 
   private static final double LEAST_FLUSH_BYTES_PER_S = 48 << 20;
 
@@ -67,8 +67,8 @@ final class DiskPace extends AbstractEventListener {
     return (long) Math.min(FIRST_BYTES_PER_S * Math.pow(2, doublings), FULL_BYTES_PER_S);
   }
 
-  static long flushBytesPerSecond(Duration sinceLastFlush) {
-    double rate = FLUSH_BYTES_PER_FILL / (sinceLastFlush.toNanos() / 1e9);
+  static long flushBytesPerSecond(long bytes, Duration sinceLastFlush) {
+    double rate = FLUSH_SPEED * bytes / (sinceLastFlush.toNanos() / 1e9);
     return (long) Math.min(Math.max(rate, LEAST_FLUSH_BYTES_PER_S), FULL_BYTES_PER_S);
   }
 
@@ -114,7 +114,8 @@ final class DiskPace extends AbstractEventListener {
 
   synchronized void flushBegan() {
     long now = System.nanoTime();
-    flushBytesPerS = flushBytesPerSecond(Duration.ofNanos(now - flushBeganNanos));
+    long bytes = table == null ? 0 : table.unflushedBytes();
+    flushBytesPerS = flushBytesPerSecond(bytes, Duration.ofNanos(now - flushBeganNanos));
     flushBeganNanos = now;
     flushes++;
     setRate();

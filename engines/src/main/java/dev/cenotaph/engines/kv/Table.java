@@ -37,6 +37,14 @@ public final class Table {
         .sum();
   }
 
+  long unflushedBytes() {
+    try {
+      return db.getLongProperty(handle, "rocksdb.cur-size-all-mem-tables");
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("RocksDB does not report the size of its memtables", e);
+    }
+  }
+
   void compact(CompactRangeOptions options) throws RocksDBException {
     db.compactRange(handle, null, null, options);
   }

@@ -40,7 +40,7 @@ final class Tuning implements AutoCloseable {
   private static final int MEMTABLES = 12;
 
   /** Sorted inserts do not pay for size, and this holds all the rows between two checkpoints. */
-  static final long STAGED_MEMTABLE_BYTES = 240 * MIB;
+  private static final long STAGED_MEMTABLE_BYTES = 240 * MIB;
 
   /** With two, a checkpoint or a backup just after a flush stopped writes. */
   private static final int STAGED_MEMTABLES = 3;

@@ -27,9 +27,10 @@ class DiskPaceTest {
 
   @Test
   void aFlushIsAsFastAsTheWritesDemand() {
-    assertThat(DiskPace.flushBytesPerSecond(Duration.ofHours(1))).isEqualTo(48 * MIB);
-    assertThat(DiskPace.flushBytesPerSecond(Duration.ofSeconds(2))).isEqualTo(360 * MIB);
-    assertThat(DiskPace.flushBytesPerSecond(Duration.ZERO)).isEqualTo(1024 * MIB);
+    assertThat(DiskPace.flushBytesPerSecond(240 * MIB, Duration.ofHours(1))).isEqualTo(48 * MIB);
+    assertThat(DiskPace.flushBytesPerSecond(240 * MIB, Duration.ofSeconds(2))).isEqualTo(240 * MIB);
+    assertThat(DiskPace.flushBytesPerSecond(MIB, Duration.ofMillis(50))).isEqualTo(48 * MIB);
+    assertThat(DiskPace.flushBytesPerSecond(MIB, Duration.ZERO)).isEqualTo(1024 * MIB);
   }
 
   @Test
