@@ -22,12 +22,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits changes through the fence group. A change goes at once if there is room in flight, and
- * otherwise shares the next command with all that arrived meanwhile.
+ * otherwise shares a command with others that arrived meanwhile. Erasures queue apart from the
+ * rest, so that a node's start or receipt passes a flood of them.
  */
 final class Proposer {
   private static final int COMMANDS_IN_FLIGHT = 2;
-  private static final int COMMAND_BYTES = 2 << 20;
+  private static final int CHANGE_BYTES = 2 << 20;
   private static final int QUEUE_BYTES = 32 << 20;
+
+  /**
+   * About 4,000 subjects, or 500 calls for one each. A busy leader must apply what every node has
+   * in flight before the first of it times out. Otherwise no caller is answered, and the log fills
+   * with their retries.
+   */
+  private static final int ERASURE_BYTES_IN_FLIGHT = 160 << 10;
+
+  private static final int OTHER_BYTES_IN_FLIGHT = 2 << 20;
 
   /** Charged on top of a change's encoded size, for the objects that hold it. */
   private static final int OVERHEAD_BYTES = 256;
@@ -35,13 +45,13 @@ final class Proposer {
   /** By then the caller has most likely given up and asked again. */
   private static final Duration STALE = Duration.ofSeconds(5);
 
-  private record Proposal(Change change, long queuedAtNanos, CompletableFuture<Outcome> outcome) {}
+  private record Proposal(
+      Lane lane, Change change, long queuedAtNanos, CompletableFuture<Outcome> outcome) {}
 
   private final Loop loop;
   private final Group group;
-  private final Budget budget =
-      new Budget(QUEUE_BYTES, () -> UnavailableException.tooMany("changes"));
-  private final Queue<Proposal> queue = new ArrayDeque<>();
+  private final Lane erasures = new Lane("erasures", ERASURE_BYTES_IN_FLIGHT);
+  private final Lane others = new Lane("changes", OTHER_BYTES_IN_FLIGHT);
   private int inFlight;
 
   Proposer(Loop loop, Group group) {
@@ -51,42 +61,26 @@ final class Proposer {
 
   /** Gives the outcome once the change is committed. Any thread may call. */
   CompletableFuture<Outcome> propose(Change change) {
-    int bytes = change.getSerializedSize();
-    checkArgument(bytes <= COMMAND_BYTES, "A request is %s bytes at most", COMMAND_BYTES);
-    return budget.spend(
-        bytes + OVERHEAD_BYTES,
-        () -> {
-          Proposal proposal = new Proposal(change, loop.nanos(), new CompletableFuture<>());
-          loop.execute(
-              () -> {
-                queue.add(proposal);
-                send();
-              });
-          return proposal.outcome;
-        });
+    checkArgument(
+        change.getSerializedSize() <= CHANGE_BYTES, "A request is %s bytes at most", CHANGE_BYTES);
+    return (change.hasErase() ? erasures : others).add(change);
   }
 
   private void send() {
-    while (!queue.isEmpty() && loop.nanos() - queue.element().queuedAtNanos > STALE.toNanos()) {
-      queue
-          .remove()
-          .outcome
-          .completeExceptionally(
-              new UnavailableException("The authority is not committing in time"));
-    }
-    if (inFlight == COMMANDS_IN_FLIGHT || queue.isEmpty()) {
+    others.dropStale();
+    erasures.dropStale();
+    if (inFlight == COMMANDS_IN_FLIGHT) {
       return;
     }
     List<Proposal> batch = new ArrayList<>();
+    others.fill(batch);
+    erasures.fill(batch);
+    if (batch.isEmpty()) {
+      return;
+    }
     Command.Builder command =
         Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(loop.epochMillis());
-    int bytes = 0;
-    while (!queue.isEmpty() && bytes < COMMAND_BYTES) {
-      Proposal next = queue.remove();
-      batch.add(next);
-      command.addChanges(next.change);
-      bytes += next.change.getSerializedSize() + OVERHEAD_BYTES;
-    }
+    batch.forEach(proposal -> command.addChanges(proposal.change));
     inFlight++;
     group
         .submit(command.build().toByteString())
@@ -95,6 +89,7 @@ final class Proposer {
 
   private void finish(List<Proposal> batch, ByteString encoded, @Nullable Throwable failure) {
     inFlight--;
+    batch.forEach(proposal -> proposal.lane.room += cost(proposal.change));
     send();
     if (failure != null) {
       UnavailableException unknown =
@@ -105,6 +100,56 @@ final class Proposer {
     Answer answer = Io.call(() -> Answer.parseFrom(encoded));
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).outcome.complete(answer.getOutcomes(i));
+    }
+  }
+
+  private static int cost(Change change) {
+    return change.getSerializedSize() + OVERHEAD_BYTES;
+  }
+
+  /** A queue with its own limits on what waits and on what is in flight. */
+  private final class Lane {
+    private final Queue<Proposal> queue = new ArrayDeque<>();
+    private final Budget budget;
+
+    /** The bytes that may yet be put in flight. The last change may overshoot. */
+    private int room;
+
+    Lane(String what, int bytesInFlight) {
+      budget = new Budget(QUEUE_BYTES, () -> UnavailableException.tooMany(what));
+      room = bytesInFlight;
+    }
+
+    CompletableFuture<Outcome> add(Change change) {
+      return budget.spend(
+          cost(change),
+          () -> {
+            Proposal proposal = new Proposal(this, change, loop.nanos(), new CompletableFuture<>());
+            loop.execute(
+                () -> {
+                  queue.add(proposal);
+                  send();
+                });
+            return proposal.outcome;
+          });
+    }
+
+    void dropStale() {
+      while (!queue.isEmpty() && loop.nanos() - queue.element().queuedAtNanos > STALE.toNanos()) {
+        queue
+            .remove()
+            .outcome
+            .completeExceptionally(
+                new UnavailableException("The authority is not committing in time"));
+      }
+    }
+
+    void fill(List<Proposal> batch) {
+      while (!queue.isEmpty() && room > 0) {
+        Proposal next = queue.remove();
+        batch.add(next);
+        room -= cost(next.change);
+      }
     }
   }
 }

@@ -1,0 +1,135 @@
+package dev.cenotaph.authority.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.state.v1.Answer;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Floods of erasures, on nodes that share one slow leader. */
+class ProposerTest {
+  private static final Change THOUSAND_ERASURES = erasures(1000);
+  private static final Change START =
+      Change.newBuilder().setStart(StartRequest.newBuilder().setNode("ledger-0")).build();
+
+  private final ManualLoop loop = new ManualLoop();
+  private final SlowLeader leader = new SlowLeader();
+  private final List<Proposer> nodes =
+      Stream.generate(() -> new Proposer(loop, leader)).limit(5).toList();
+
+  @Test
+  void callsThatAskEveryNodeUntilAnsweredAreAllAnswered() {
+    List<CompletableFuture<Outcome>> calls =
+        Stream.generate(CompletableFuture<Outcome>::new).limit(260).toList();
+    calls.forEach(call -> nodes.forEach(node -> insist(node, call)));
+
+    loop.pass(Duration.ofMinutes(2));
+
+    assertThat(calls).allMatch(CompletableFuture::isDone);
+    assertThat(leader.timedOut).isZero();
+  }
+
+  @Test
+  void aStartPassesAFullQueueOfErasures() {
+    Proposer node = nodes.get(0);
+    for (Change filler : List.of(THOUSAND_ERASURES, erasures(0))) {
+      CompletableFuture<Outcome> last;
+      do {
+        last = node.propose(filler);
+      } while (!last.isCompletedExceptionally());
+    }
+
+    CompletableFuture<Outcome> started = node.propose(START);
+    loop.pass(Duration.ofSeconds(2));
+
+    assertThat(started).isCompletedWithValueMatching(Outcome::hasStarted);
+  }
+
+  @Test
+  void aCallLargerThanTheRoomInFlightIsSentWhole() {
+    CompletableFuture<Outcome> erased = nodes.get(0).propose(erasures(10_000));
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(erased).isCompleted();
+  }
+
+  private void insist(Proposer node, CompletableFuture<Outcome> call) {
+    if (!call.isDone()) {
+      node.propose(THOUSAND_ERASURES)
+          .whenComplete(
+              (outcome, failure) -> {
+                if (failure == null) {
+                  call.complete(outcome);
+                } else {
+                  loop.schedule(Duration.ofMillis(40), () -> insist(node, call));
+                }
+              });
+    }
+  }
+
+  private static Change erasures(int count) {
+    Change.Builder change = Change.newBuilder();
+    change.getEraseBuilder();
+    IntStream.range(0, count)
+        .mapToObj(i -> new UUID(0, i).toString())
+        .forEach(id -> change.getEraseBuilder().addSubjectsBuilder().setSubject(id));
+    return change.build();
+  }
+
+  /** Applies 20,000 subjects a second, in order, even after a command's 5 s have run out. */
+  private final class SlowLeader implements Group {
+    private static final long NANOS_PER_SUBJECT = 50_000;
+
+    private long idleAtNanos;
+    private int timedOut;
+
+    @Override
+    public CompletableFuture<ByteString> submit(ByteString command) {
+      idleAtNanos = Math.max(idleAtNanos, loop.nanos());
+      Answer.Builder answer = Answer.newBuilder();
+      for (Change change : Io.call(() -> Command.parseFrom(command)).getChangesList()) {
+        idleAtNanos += change.getErase().getSubjectsCount() * NANOS_PER_SUBJECT;
+        Outcome.Builder outcome = answer.addOutcomesBuilder();
+        if (change.hasStart()) {
+          outcome.getStartedBuilder();
+        }
+      }
+      CompletableFuture<ByteString> applied = new CompletableFuture<>();
+      loop.schedule(
+          Duration.ofNanos(idleAtNanos - loop.nanos()),
+          () -> applied.complete(answer.build().toByteString()));
+      loop.schedule(
+          Duration.ofSeconds(5),
+          () -> timedOut += applied.completeExceptionally(new TimeoutException()) ? 1 : 0);
+      return applied;
+    }
+
+    @Override
+    public CompletableFuture<Void> catchUp() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean caughtUp() {
+      return true;
+    }
+
+    @Override
+    public boolean leads() {
+      return false;
+    }
+  }
+}
