@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.primitives.Doubles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
@@ -67,11 +68,13 @@ public final class DutyCycle implements Throttle {
   public void rest() {
     long startNanos = nanos.getAsLong();
     long workedNanos = Math.max(startNanos - stintStartNanos, stintBytes.get() * NANOS_PER_BYTE);
+    // Nodes that began together would otherwise take every step together.
+    double stretch = ThreadLocalRandom.current().nextDouble(0.5, 1.5);
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {
         return;
       }
-      long owedNanos = (long) (workedNanos * (1 / share.getAsDouble() - 1));
+      long owedNanos = (long) (stretch * workedNanos * (1 / share.getAsDouble() - 1));
       long leftNanos = owedNanos - (nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
         stintStartNanos = nanos.getAsLong();

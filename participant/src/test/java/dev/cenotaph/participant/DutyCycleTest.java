@@ -16,9 +16,11 @@ class DutyCycleTest {
 
     cycle.wrote(2_000_000);
     cycle.rest();
+    long rested = nanos;
     cycle.rest();
 
-    assertThat(nanos).isEqualTo(MILLISECONDS.toNanos(40));
+    assertThat(rested).isBetween(MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(60));
+    assertThat(nanos).isEqualTo(rested);
   }
 
   @Test
