@@ -82,7 +82,7 @@ final class DiskPace extends AbstractEventListener {
     return table != null && table.handle.equals(other.handle);
   }
 
-  /** Adds this rate to that of the merges, until it is called with 0. */
+  /** Adds this rate to that of the merges, until it is called with 0. A flush draws on it. */
   synchronized void allowRewrite(long bytesPerS) {
     rewriteBytesPerS = bytesPerS;
     setRate();
@@ -132,8 +132,8 @@ final class DiskPace extends AbstractEventListener {
   }
 
   private void setRate() {
-    long compacting =
-        mergeBytesPerS + Math.min(rewriteBytesPerS, FULL_BYTES_PER_S - mergeBytesPerS);
-    limiter.setBytesPerSecond(2 * compacting + (flushes > 0 ? flushBytesPerS : 0));
+    long rewriting = Math.min(rewriteBytesPerS, FULL_BYTES_PER_S - mergeBytesPerS);
+    long flushing = flushes > 0 ? flushBytesPerS : 0;
+    limiter.setBytesPerSecond(2 * mergeBytesPerS + Math.max(2 * rewriting, flushing));
   }
 }

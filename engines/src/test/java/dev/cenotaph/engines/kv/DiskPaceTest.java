@@ -70,6 +70,9 @@ class DiskPaceTest {
         assertThat(limiter.getBytesPerSecond()).isEqualTo(12 * MIB);
         pace.allowRewrite(50 * MIB);
         assertThat(limiter.getBytesPerSecond()).isEqualTo(112 * MIB);
+        pace.flushBegan();
+        assertThat(limiter.getBytesPerSecond()).isEqualTo(112 * MIB);
+        pace.flushEnded();
         pace.allowRewrite(Long.MAX_VALUE);
         assertThat(limiter.getBytesPerSecond()).isEqualTo(2048 * MIB);
         pace.allowRewrite(0);
