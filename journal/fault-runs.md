@@ -104,22 +104,46 @@ closes its connections. Both have since been mended.
 
 ### A flood of erasures
 
-After 260 calls of 1,000 erasures and the power loss of two machines, the fence group seemed to answer nothing for about 60 s. Its log
-grew by about 1,900 entries in the first 40 s, so it was committing. Barriers passed, and no promise was broken.
+After 260 calls of 1,000 erasures and the power loss of two machines, the fence group answered nothing for about 60 s, while its log
+grew. Restarted stores could not commit their incarnations. Barriers passed, and no promise was broken.
 
-Our guess was a retry storm. The client asks another node after 0.3 s, so every call reaches every node, and a copy costs a
-file read for each subject that is already erased. Each node keeps two commands of up to 2 MiB in flight. If those outlast their
-5 s they are still applied, and their room is given to more copies.
+**The cause was a retry storm that fed itself.** The client asks another node after 0.3 s, so every call reaches every node. Each
+node kept two commands of 2 MiB in flight, about 100,000 subjects. A leader that needs over 5 s for all those applies each command
+after it has timed out. No caller is answered, and the room goes to their retries. A read waits until the leader has applied what is committed, so it
+times out too.
 
-| Two authority processes and a store node killed 2 s into the flood; one run each | The store node was back in | All erasures complete in |
-|---|--:|--:|
-| No flood, and no writes | 5 s | |
-| Commands filled to 2 MiB, as in the product | 18 s | About 30 s |
-| Filled to 256 KiB | 21 s | About 37 s |
+Run 3's workload and last two faults, on new machines, failed no read on the leader. Making the busiest machine the leader gave a stall of about 10 s. With two
+busy loops and a profiler on it as well, reads failed for 95 s, until the load had ended. The followers held nearly all the tombstones
+after 20 s. The leader's applying thread was runnable all the time and got 15 to 45% of a core; 52% of its samples under
+`FenceState.apply` were in `FenceLog.history`, looking up subjects. No lock or disk was to blame.
 
-Smaller commands did not help, so we changed nothing. This lighter fault did not reproduce the whole minute either. In the
-original run the authority's processes were a minute old, the stores were purging, and the leader had hundreds of thousands of
-webhooks to send. We took no profile during it.
+Each row is one run of [the manual's fault](../docs/fault-tests.md#a-flood-of-erasures). The hosts' speed drifted by a factor of two between runs,
+as the set-up's rate shows. Starting the profiler itself stalls the leader for seconds.
 
-Not tried: letting a node's start and its receipts pass the erasures in `Proposer`'s queue; dropping a queued call whose id has been
-applied; and having the client wait longer before it asks a second node when many calls are open.
+| On the leader's machine | Erasures in flight on a node | Set-up, erasures/s | Reads failed for | Acknowledgement, p99 | Stores served in | Raft folder |
+|---|---|--:|--:|--:|--:|--:|
+| 2 loops, profiler | 4 MiB, one queue | 47,000 | 95 s | 99 s | 87 to 89 s | 122 MB |
+| | 512 KiB, own queue | 44,000 | None | 20 s | 10 to 12 s | 48 MB |
+| | The same, and a more patient client | 24,000 | Twice 5 s, on one node | 34 s | 12 to 18 s | 52 MB |
+| | 128 KiB, own queue | 35,000 | 13 s, from the profiler's start | 30 s | 9 to 20 s | 40 MB |
+| 2 loops | 4 MiB, one queue | | 5 s | | 11 to 18 s | 60 MB |
+| | **160 KiB, own queue** | 31,000 | None | 20 s | 12 to 17 s | 48 MB |
+| 6 loops | 4 MiB, one queue | | 24 s, until another node led | | 25 to 30 s | 117 MB |
+| | **160 KiB, own queue** | 32,000 | None | 25 s | 14 to 23 s | 44 MB |
+
+The two runs with gaps were stopped before their reports. The other six had no violation.
+
+Short of a storm, the change shows no gain in the time to come back. In run 3's last fault the stores served in 9 to 12 s on the old code, and
+in 13 to 25 s on the new, 40 minutes later. Machine A had slowed down meanwhile, for the old code too: its `up --wait` in the short
+run went from 20 to 39 s. We did not separate the two effects.
+
+| Option | Verdict |
+|---|---|
+| **Few erasures in flight** | Chosen. Five nodes hold 20,000 subjects, so the storm needs a leader that applies under 4,000 a second, or 10,000 if every call is of the largest size. Like 128 KiB, 160 admits four calls of 1,000; it also admits 500 calls of one. |
+| **A queue and a budget for erasures alone** | Chosen. With less in flight the queue is longer, and a start would wait its 5 s there or be turned away. |
+| No second node while the first answers other calls | Dropped. The log was no smaller, probably because every call has been copied before the first answer comes. |
+| Drop a queued copy of an applied call, or make copies cheaper | Not built. It would save work, but a slower leader would still tip over. |
+
+We had guessed the storm at first, and then wrongly cleared it. With only three processes killed, a store was back in 18 s with
+commands of 2 MiB and in 21 s with 256 KiB. That leader was never 5 s behind, and short of that the size hardly matters. `ProposerTest` now
+has a leader that applies 20,000 subjects a second: under the old limits, the flood is not answered in two minutes.
