@@ -97,6 +97,34 @@ and four append logs together could ask the shared disk, by arithmetic, for abou
 20.1 ms, complete p99 96 ms, no violation. Purge threads wrote 51 MB/s and RocksDB's compactions 31, and the disk took 310 to 630 MB/s.
 The price is time: a purge that is asked for early takes 200 s a GB. A purge near its deadline, on a large store under load, was not measured.
 
+### Purges that wrote in step
+
+On other hosts, 450,000/s with purges then missed the gate (63 ms), and 500,000 gave 81 to 460 ms. On a host with a faster disk the
+same code held 900,000/s with purges, at 15 ms, between two runs without them that missed when that disk slowed by itself. So a
+host's disk says little about a purge's cost, and the runs below had theirs capped at 700 MiB/s, as in `slow-disks.md`.
+
+The cap showed the cost at once. A purge's average was small, about 80 MB/s, but it came in bursts, and the six ledger nodes made theirs
+together. Each row is one run of `main.json`, and adds its change to those above it:
+
+| | Writes/s, seconds | Worst store's p99, ms |
+|---|---|--:|
+| No purge | 500,000, 39 | 10.7 |
+| A purge asked for every 8 s | 500,000, 39 | 39 |
+| A table file is rewritten at 55 MB/s, instead of at full speed | 500,000, 39 | 58 |
+| A flush goes at twice the rate at which its own bytes arrived | 500,000, 39 | 19 |
+| | 600,000, 60 | 17 |
+| | 650,000, 60 | 31 |
+| Each rest is stretched by a random 0.5 to 1.5 | 650,000, 60 | 28 |
+| A flush draws on the rewrite's allowance, instead of adding to it | 650,000, 60 | 25.4 |
+
+We had blamed the unpaced rewrite, and pacing it alone gained nothing. The larger cause was the checkpoint with which a purge starts.
+A flush's rate assumed a full memtable, so one that was forced soon after another ran at hundreds of MB/s, on every node at once. The
+disk's record then still showed a peak every 6.7 s, which is one file and its rest: the nodes had begun together and stayed together.
+The last two steps are each within the noise of one run, and were kept because each removes an overlap and costs a line.
+
+Not built: a rewrite with no rests that trickles at 5 MB/s. It would be the smoothest, but a purge learns that it must stop only when it
+rests, so a node would take up to 6 s longer to stop. Halving the gentle pace was rejected, because it doubles every early purge's time.
+
 ## Details that matter
 
 - **RocksDB's manifest** names the first and last key of every file that it has seen. There is no call to replace it, and

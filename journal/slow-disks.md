@@ -39,6 +39,9 @@ checkpoint holds 15% fewer records on average.
 On a busy host afterwards, three runs at 500,000/s had a p99 of 32, 90 and 96 ms, with the disk at 0.3, 1.0 and 1.1 ms a request.
 Before, disks at 1.0 to 1.6 ms had given 650 to 870. So a slow disk now costs a tenth of what it did, and still misses the gate.
 
+The allowance was later changed to twice the rate at which the flush's own bytes had arrived, because it was far too high for a
+memtable that a purge flushed early (`purge.md`). That also lowers each ordinary flush's peak by about a third.
+
 ## Not kept: a lower priority for engines and readers
 
 With those threads at nice 10, the p90 at 500,000/s fell from 17.5 to 16.5 ms over four alternations on a shared machine. On an idle
