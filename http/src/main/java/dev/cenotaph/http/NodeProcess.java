@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
-import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The {@code main} of a node's process. */
@@ -46,7 +45,7 @@ public final class NodeProcess {
       }
     } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
       System.err.println("Cannot start: " + e.getMessage());
-      Runtime.getRuntime().halt(CANNOT_START);
+      Fatal.halt(CANNOT_START);
     } catch (Exception e) {
       Fatal.halt("Cannot start", e);
     }
@@ -56,7 +55,7 @@ public final class NodeProcess {
     try {
       running.close();
     } catch (Exception e) {
-      LoggerFactory.getLogger(NodeProcess.class).warn("Did not stop cleanly", e);
+      Fatal.halt("Cannot stop cleanly", e);
     }
   }
 }
