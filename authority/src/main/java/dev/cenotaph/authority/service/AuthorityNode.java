@@ -22,10 +22,11 @@ public final class AuthorityNode {
 
   /** {@code peers} are all the other authority nodes. */
   public AuthorityNode(ClusterMap cluster, Replica replica, List<Peer> peers, Loops loops) {
-    Proposer proposer = new Proposer(loops.changes, replica.group());
-    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
     Leases leases = new Leases(loops.changes);
     majority = new Majority(loops.changes, replica, peers, leases);
+    Proposer proposer =
+        new Proposer(loops.changes, replica.group(), revision -> majority.once(revision, true));
+    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
     barriers = new Barriers(loops.changes, replica, leases, majority::refresh);
     Access access = new Access(loops.reads, replica, proposer, majority, bootstrap);
     participants = new Participants(access, cluster.id());

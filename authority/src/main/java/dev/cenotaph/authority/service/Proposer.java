@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,8 @@ final class Proposer {
   /**
    * About 4,000 subjects, or 500 calls for one each. A busy leader must apply what every node has
    * in flight before the first of it times out. Otherwise no caller is answered, and the log fills
-   * with their retries.
+   * with their retries. They stay in flight until a majority has applied them, or the same would
+   * happen when the followers are the slow ones.
    */
   private static final int ERASURE_BYTES_IN_FLIGHT = 160 << 10;
 
@@ -50,11 +52,14 @@ final class Proposer {
 
   private final Loop loop;
   private final Group group;
+  private final LongFunction<CompletableFuture<?>> applied;
   private final Lane erasures = new Lane("erasures", ERASURE_BYTES_IN_FLIGHT);
   private final Lane others = new Lane("changes", OTHER_BYTES_IN_FLIGHT);
   private int inFlight;
 
-  Proposer(Loop loop, Group group) {
+  /** {@code applied} ends once a majority has applied a revision, or fails after a while. */
+  Proposer(Loop loop, Group group, LongFunction<CompletableFuture<?>> applied) {
+    this.applied = applied;
     this.loop = loop;
     this.group = group;
   }
@@ -89,9 +94,9 @@ final class Proposer {
 
   private void finish(List<Proposal> batch, ByteString encoded, @Nullable Throwable failure) {
     inFlight--;
-    batch.forEach(proposal -> proposal.lane.room += cost(proposal.change));
-    send();
+    others.release(batch);
     if (failure != null) {
+      erasures.release(batch);
       UnavailableException unknown =
           new UnavailableException("The authority could not confirm the change", failure);
       batch.forEach(proposal -> proposal.outcome.completeExceptionally(unknown));
@@ -100,6 +105,11 @@ final class Proposer {
     Answer answer = Io.call(() -> Answer.parseFrom(encoded));
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).outcome.complete(answer.getOutcomes(i));
+    }
+    if (batch.stream().anyMatch(proposal -> proposal.change.hasErase())) {
+      applied
+          .apply(answer.getOutcomes(0).getRevision())
+          .whenCompleteAsync((reached, late) -> erasures.release(batch), loop);
     }
   }
 
@@ -132,6 +142,11 @@ final class Proposer {
                 });
             return proposal.outcome;
           });
+    }
+
+    void release(List<Proposal> batch) {
+      room += batch.stream().filter(p -> equals(p.lane)).mapToInt(p -> cost(p.change)).sum();
+      send();
     }
 
     void dropStale() {

@@ -28,8 +28,9 @@ class ProposerTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final SlowLeader leader = new SlowLeader();
+  private CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
   private final List<Proposer> nodes =
-      Stream.generate(() -> new Proposer(loop, leader)).limit(5).toList();
+      Stream.generate(() -> new Proposer(loop, leader, revision -> applied)).limit(5).toList();
 
   @Test
   void callsThatAskEveryNodeUntilAnsweredAreAllAnswered() {
@@ -57,6 +58,23 @@ class ProposerTest {
     loop.pass(Duration.ofSeconds(2));
 
     assertThat(started).isCompletedWithValueMatching(Outcome::hasStarted);
+  }
+
+  @Test
+  void erasuresWaitForSlowFollowersAndAStartDoesNot() {
+    applied = new CompletableFuture<>();
+    Proposer node = nodes.get(0);
+    List<CompletableFuture<Outcome>> calls =
+        Stream.generate(() -> node.propose(THOUSAND_ERASURES)).limit(8).toList();
+    CompletableFuture<Outcome> started = node.propose(START);
+
+    loop.pass(Duration.ofSeconds(2));
+    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(5);
+    assertThat(started).isCompleted();
+
+    applied.completeExceptionally(new TimeoutException());
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(calls).allSatisfy(call -> assertThat(call).isCompleted());
   }
 
   @Test
