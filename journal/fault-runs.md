@@ -84,7 +84,7 @@ the stored time as the node gave it.
 
 Since those runs, the fence index had left the heap and gained seals, an empty store had begun to skip its sweeps, clients had begun
 to batch by the time of day, and a leader to keep snapshots for a slow follower. We read that diff, found nothing to suspect, and
-aimed a run at each. [The manual](../docs/fault-tests.md#on-separate-machines) has all twelve. None had a violation.
+aimed a run at each. The twelve runs checked 104 million events, and none had a violation. The manual at commit `c24a758` has each.
 
 The simulator, the bench's checker and the existing workloads had not changed. `PostgresFaultsTest` had only gained assertions.
 
@@ -97,6 +97,10 @@ A run that passes proves little unless the fault hit what it was aimed at, so we
 | Power loss while sealing | The loss was triggered by the seal's file appearing. Seals are never synced, and every new one was empty afterwards. One node had a seal's file beside a segment that had lost its last 32 kB. |
 | A kill during an empty start | Kills at 2 to 5 s mostly came before the node had logged anything, since a start is slow on a busy machine. The second run waited for `QUARANTINED` or `SERVING` in the log. No log line or metric says that the sweeps were skipped; we infer it from the conditions. |
 | A slow snapshot transfer | The wiped node loaded the snapshot at entry 10,848 after 83 s, in one transfer. By then the others had one at 16,038. |
+
+Three kinds of fault from that round were not made again. With disks held to 30 operations or 12 MiB a second, or less, writes kept over 90% of their
+rate, and erasures waited. With 12 MB/s of large values to each of two stores, a power loss cost 23 s, and then 20 s or more of retries.
+And a node of each engine was emptied, and killed up to four times as it started.
 
 Two warnings are only noise. An authority node warns once at each start that the gauge `cenotaph.store.backlog` is already
 registered. With TLS, a store node that is stopped cleanly logs about five `Can't invoke task later as EventLoop rejected it`, as it
@@ -117,7 +121,7 @@ busy loops and a profiler on it as well, reads failed for 95 s, until the load h
 after 20 s. The leader's applying thread was runnable all the time and got 15 to 45% of a core; 52% of its samples under
 `FenceState.apply` were in `FenceLog.history`, looking up subjects. No lock or disk was to blame.
 
-Each row is one run of [the manual's fault](../docs/fault-tests.md#a-flood-of-erasures). The hosts' speed drifted by a factor of two between runs,
+Each row is one run of a single flood, with two machines losing power 5 s into it and busy loops beside the leader. The hosts' speed drifted by a factor of two between runs,
 as the set-up's rate shows. Starting the profiler itself stalls the leader for seconds.
 
 | On the leader's machine | Erasures in flight on a node | Set-up, erasures/s | Reads failed for | Acknowledgement, p99 | Stores served in | Raft folder |
@@ -147,3 +151,27 @@ run went from 20 to 39 s. We did not separate the two effects.
 We had guessed the storm at first, and then wrongly cleared it. With only three processes killed, a store was back in 18 s with
 commands of 2 MiB and in 21 s with 256 KiB. That leader was never 5 s behind, and short of that the size hardly matters. `ProposerTest` now
 has a leader that applies 20,000 subjects a second: under the old limits, the flood is not answered in two minutes.
+
+## The flood again
+
+A second independent round is [in the manual](../docs/fault-tests.md#on-separate-machines). It found two stalls, and the bench reported
+no violation for either: [a halt that never ended](halting.md), and this one.
+
+In run 12 a second flood and the loss of two machines came while a third authority node was still replaying the first.
+
+| Seen | So |
+|---|---|
+| Of 286 single erasures sent to all five nodes over 120 s, two were acknowledged | The stall was the whole authority's |
+| The flood was committed 14 s after it began, and `ledger` had confirmed it a second later | Commits worked, and the wait for a majority to apply did not |
+| Three restarted stores, on two machines, got their fences within 0.5 s of each other, 108 s after their start | A start waits for that majority too |
+
+We inferred the retry storm again, this time on the followers: an erasure left the limit once the leader had applied it. Nothing was profiled.
+It now stays in flight until a majority has. The same seed and schedule then did not stall, but that is weak evidence alone: run 1
+had that schedule and the old limit, and its stores waited only 32 s.
+
+What went wrong in the checking:
+
+- The first two faults meant for a snapshot's transfer watched the wrong folder, and a third came so early that no transfer was seen. Runs 11 and 14 hit one.
+- A fault meant for a purge of `ledger` found none under way four times. It struck anyway, and the manual does not count it as one.
+- On a machine whose outgoing ports begin at 16,384, a restarted test node found its port taken, and `CenotaphTest` then waited without end.
+  It now has a time limit.
