@@ -134,6 +134,12 @@ final class Convergence {
         pages(
             (after, then) ->
                 operator.ask(authority -> authority.custodian().lapses(after, PAGE), then));
+    if (!lapses.orElse(List.of()).stream()
+        .allMatch(lapse -> history.erasures().containsKey(lapse.getErasureId()))) {
+      // A request that was never answered may have taken effect since the fence log was read.
+      eventually(Promise.CONVERGES, this::unreadFences);
+      eventually(Promise.CONVERGES, () -> waitingErasure(Set.of()));
+    }
     lapses.ifPresent(run.watch()::checkAlarms);
     return unless(lapses.isPresent(), "Nobody lists the lapses");
   }
