@@ -139,6 +139,7 @@ final class Convergence {
       // A request that was never answered may have taken effect since the fence log was read.
       eventually(Promise.CONVERGES, this::unreadFences);
       eventually(Promise.CONVERGES, () -> waitingErasure(Set.of()));
+      return Optional.of("A lapse names an erasure that the fence log lacks");
     }
     lapses.ifPresent(run.watch()::checkAlarms);
     return unless(lapses.isPresent(), "Nobody lists the lapses");

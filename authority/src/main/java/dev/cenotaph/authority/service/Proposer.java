@@ -109,7 +109,7 @@ final class Proposer {
     if (batch.stream().anyMatch(proposal -> proposal.change.hasErase())) {
       applied
           .apply(answer.getOutcomes(0).getRevision())
-          .whenCompleteAsync((reached, late) -> erasures.release(batch), loop);
+          .whenComplete((reached, late) -> loop.execute(() -> erasures.release(batch)));
     }
   }
 
