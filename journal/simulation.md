@@ -59,3 +59,7 @@ before it has replayed a reopened subject's rows. A fault that delays those swee
 
 The participant's and the authority's unit tests each have a stepped loop of about 40 lines. Sharing one through a
 test jar of `core` broke `mvn compile` in Maven 3.8.7, which wants that jar before it is built. Both stay.
+
+Seed 36179 once broke the checker itself. An erasure that had been asked for and never answered took effect just after the checker
+had read the fence log, and a lapse then named it. The checker now reads the log again, and waits for that erasure like any other. A late
+erasure that causes no lapse can still go unchecked.
