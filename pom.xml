@@ -14,27 +14,27 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>core</module>
-    <module>proof</module>
-    <module>http</module>
-    <module>intake</module>
-    <module>console</module>
-    <module>client</module>
-    <module>participant</module>
-    <module>participant-contract</module>
-    <module>agent</module>
-    <module>postgres</module>
-    <module>redis</module>
+    <module>api/protocol</module>
+    <module>api/client</module>
+    <module>api/proof</module>
+    <module>api/contract</module>
+    <module>fence/core</module>
+    <module>fence/participant</module>
+    <module>server/runtime</module>
+    <module>server/authority</module>
+    <module>server/console</module>
+    <module>server/agent</module>
+    <module>store/node</module>
+    <module>store/engines</module>
+    <module>connectors/postgres</module>
+    <module>connectors/redis</module>
+    <module>tools/cli</module>
+    <module>tools/launcher</module>
+    <module>tools/intake</module>
     <module>examples/notes</module>
-    <module>engines</module>
-    <module>store</module>
-    <module>authority</module>
-    <module>launcher</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>system-tests</module>
+    <module>testing/simulation</module>
+    <module>testing/system-tests</module>
+    <module>testing/bench</module>
   </modules>
 
   <properties>

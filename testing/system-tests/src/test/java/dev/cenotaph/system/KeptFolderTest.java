@@ -1,0 +1,225 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.path;
+import static dev.cenotaph.system.TestCluster.soon;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.store.Restore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the cluster folders that releases have written, with {@code testing/system-tests/keep-folder}. If
+ * this fails, the change cannot read users' data: fix the code, and leave the archives alone.
+ */
+class KeptFolderTest {
+  private static final String WRITTEN_IN = "/tmp/cenotaph-kept";
+
+  /** A kept cluster's ports are fixed, so builds on one machine take turns by holding this one. */
+  private static final int TURN_PORT = 29_400;
+
+  private static final List<String> NODES =
+      List.of("ledger-0", "copy-0", "warehouse-0", "documents-0", "search-0", "jobs-0");
+  private static final String LARGE = "x".repeat(2_000_000);
+
+  @TempDir Path dir;
+
+  static List<Path> archives() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/kept"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("archives")
+  @SuppressWarnings("try")
+  void opensWithAllThatItHeld(Path archive) throws Exception {
+    try (ServerSocket turn = awaitTurn();
+        TestCluster cluster = new TestCluster(unpack(archive))) {
+      cluster.processes.up();
+      checkErasures(cluster);
+      checkRows(cluster);
+      checkTokens(cluster);
+      checkAudit(cluster);
+      checkProof(cluster);
+
+      for (String node : NODES) {
+        cluster.wipe(node);
+        Restore.newest(cluster.layout.config(node));
+      }
+      cluster.processes.up();
+      checkRows(cluster);
+      checkSearchAndJobs(cluster);
+      checkHoldAndGoOn(cluster);
+    }
+  }
+
+  private static void checkErasures(TestCluster cluster) {
+    Map.of("live", 1, "held", 1, "purged", 2, "erased", 2, "partial", 2, "reopened", 3)
+        .forEach(
+            (subject, generation) ->
+                assertThat(cluster.look(path(subject)).json().get("generation").asInt())
+                    .as(subject)
+                    .isEqualTo(generation));
+    assertThat(Stream.of("1", "2", "3", "5").map(cluster::awaitComplete))
+        .map(erasure -> erasure.get("subject").asText())
+        .containsExactly("purged", "erased", "reopened", "partial");
+    JsonNode first = cluster.erasure("1");
+    assertThat(first.get("ticket").asText()).isEqualTo("DSAR-1");
+    assertThat(first.get("stores")).hasSize(6).allMatch(store -> store.hasNonNull("purged_at"));
+  }
+
+  private static void checkRows(TestCluster cluster) {
+    for (String node : NODES) {
+      List<String> live = new ArrayList<>(List.of("first@1", "second@1", "logged@1"));
+      if (node.equals("documents-0")) {
+        live.add("large@1");
+      }
+      cluster.awaitCount(node, "live", live.size());
+      assertThat(rows(cluster, node, "live")).as(node).containsExactlyInAnyOrderElementsOf(live);
+      assertThat(rows(cluster, node, "held")).as(node).containsExactly("first@1");
+      assertThat(rows(cluster, node, "reopened")).as(node).containsExactly("again@3");
+      assertThat(cluster.count(node, "reopened")).as(node).isOne();
+      for (String erased : List.of("purged", "erased", "partial")) {
+        assertThat(cluster.count(node, erased)).as("%s on %s", erased, node).isZero();
+      }
+    }
+  }
+
+  /** Each row as KEY@GENERATION, once its value has been checked. */
+  private static List<String> rows(TestCluster cluster, String node, String subject) {
+    List<String> found = new ArrayList<>();
+    for (JsonNode row : cluster.rows(node, subject).items()) {
+      String key = row.get("key").asText();
+      if (key.equals("large")) {
+        String value = read(cluster, node, path(subject) + "/rows/large").expect(200).body();
+        assertThat(value.equals(LARGE)).as("the large value is whole").isTrue();
+      } else {
+        assertThat(Io.call(row.get("value")::binaryValue))
+            .asString(UTF_8)
+            .isEqualTo(subject + " wrote " + key);
+      }
+      found.add(key + "@" + row.get("generation"));
+    }
+    return found;
+  }
+
+  private void checkTokens(TestCluster cluster) throws IOException {
+    for (String node : List.of("authority-1", "ledger-0")) {
+      String path = node.equals("ledger-0") ? "/v1/status" : "/v1/me";
+      cluster.send(node, saved("billing.token").strip(), "GET", path, "").expect(200);
+      cluster.send(node, saved("former.token").strip(), "GET", path, "").expect(401);
+    }
+  }
+
+  private static void checkAudit(TestCluster cluster) {
+    assertThat(refusals(cluster, "purged")).containsExactly("ledger erased");
+    assertThat(refusals(cluster, "erased")).containsExactly("search erased");
+    assertThat(cluster.audit("reopened", "subject_reopened")).hasSize(1);
+    // The last refusal, and the second of these backups, were still in spools.
+    soon().until(() -> refusals(cluster, "live"), List.of("ledger unverified")::equals);
+    soon()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.look("/v1/audit?type=backup_requested").items())
+                    .filteredOn(event -> event.path("node").asText().equals("documents-0"))
+                    .hasSize(2));
+  }
+
+  private static List<String> refusals(TestCluster cluster, String subject) {
+    return cluster.audit(subject, "write_refused").stream()
+        .map(event -> event.get("store").asText() + " " + event.get("reason").asText())
+        .toList();
+  }
+
+  private void checkProof(TestCluster cluster) throws Exception {
+    assertThat(cluster.look("/v1/public-key").body()).isEqualTo(saved("key.pem"));
+    Path desk = dir.resolve("auditor");
+    Files.writeString(
+        desk.resolve("new.json"), cluster.look("/v1/erasures/5/certificate").expect(200).body());
+    Files.writeString(
+        desk.resolve("new.jsonl"), cluster.look("/v1/audit/export").expect(200).body());
+    for (String document : List.of("certificate.json", "audit.jsonl", "new.json")) {
+      Run.cenotaph(desk, List.of("verify", document, "--key", "key.pem")).expect(0);
+    }
+    Run.cenotaph(
+            desk,
+            List.of("verify", "new.jsonl", "--key", "key.pem", "--extends", "checkpoint.json"))
+        .expect(0);
+  }
+
+  private static void checkSearchAndJobs(TestCluster cluster) {
+    assertThat(read(cluster, "search-0", "/v1/search?q=first").items())
+        .map(row -> row.get("subject").asText())
+        .containsExactlyInAnyOrder("live", "held");
+    String take = "{\"max\": 100, \"visibility_s\": 600}";
+    assertThat(
+            cluster.send("jobs-0", cluster.tokens.writer(), "POST", "/v1/jobs/take", take).items())
+        .map(job -> job.get("subject").asText() + " " + job.get("key").asText())
+        .containsExactlyInAnyOrder(
+            "live first", "held first", "reopened again", "live second", "live logged");
+  }
+
+  private static void checkHoldAndGoOn(TestCluster cluster) {
+    List<JsonNode> holds = cluster.look("/v1/holds").items();
+    assertThat(holds).map(hold -> hold.get("reason").asText()).containsExactly("Case 7");
+    String lift = "/v1/holds/" + holds.get(0).get("id").asText() + "/lift";
+    cluster.awaitComplete(
+        cluster.operate("POST", lift, Map.of()).expect(200).text("started_erasure_id"));
+    for (String node : NODES) {
+      assertThat(cluster.count(node, "held")).as(node).isZero();
+      if (!node.equals("copy-0")) {
+        cluster.put(node, "reopened", 1, "stale").expect(409);
+        cluster.put(node, "reopened", 3, "new").expect(200);
+      }
+    }
+    cluster.awaitCount("copy-0", "reopened", 2);
+  }
+
+  private static TestCluster.Answer read(TestCluster cluster, String node, String path) {
+    return cluster.send(node, cluster.tokens.writer(), "GET", path, "");
+  }
+
+  private String saved(String file) throws IOException {
+    return Files.readString(dir.resolve("auditor").resolve(file));
+  }
+
+  /** Only the configuration names the folder's place, and nothing else is changed. */
+  private Layout unpack(Path archive) throws Exception {
+    Run.of(dir, List.of("tar", "-xzf", archive.toAbsolutePath().toString())).expect(0);
+    List<Path> configs = new ArrayList<>(List.of(Layout.clusterFile(dir)));
+    try (Stream<Path> nodes = Files.list(dir.resolve("nodes"))) {
+      nodes.forEach(node -> configs.add(node.resolve("node.json")));
+    }
+    for (Path config : configs) {
+      Files.writeString(
+          config, Files.readString(config).replace(WRITTEN_IN, dir.toRealPath().toString()));
+    }
+    return Layout.open(dir);
+  }
+
+  private static ServerSocket awaitTurn() {
+    return soon()
+        .atMost(Duration.ofMinutes(10))
+        .ignoreExceptions()
+        .until(
+            () -> new ServerSocket(TURN_PORT, 1, InetAddress.getLoopbackAddress()),
+            Objects::nonNull);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.cenotaph.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathConstants;
+import javax.xml.xpath.XPathFactory;
+import org.junit.jupiter.api.Test;
+import org.w3c.dom.NodeList;
+
+class ModuleBoundariesTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.cenotaph");
+
+  @Test
+  void anAppGetsOnlyTheClientAndTheProtocol() throws Exception {
+    assertThat(broughtInBy("client"))
+        .noneMatch(ModuleBoundariesTest::isServerLibrary)
+        .filteredOn(name -> name.startsWith("cenotaph-"))
+        .containsExactly("cenotaph-protocol");
+  }
+
+  @Test
+  void aStoreTeamGetsNeitherRaftNorOurEngines() throws Exception {
+    assertThat(broughtInBy("participant"))
+        .noneMatch(ModuleBoundariesTest::isServerLibrary)
+        .filteredOn(name -> name.startsWith("cenotaph-"))
+        .containsExactly("cenotaph-core", "cenotaph-protocol");
+  }
+
+  @Test
+  void theAuthorityAndTheStoresShareOnlyTheirFoundations() throws Exception {
+    assertThat(broughtInBy("authority")).doesNotContain("cenotaph-participant");
+    assertThat(broughtInBy("store")).doesNotContain("cenotaph-authority", "ratis-server");
+  }
+
+  @Test
+  void ratisStaysBehindTheReplicationPackage() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.cenotaph.authority.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void protocolLogicHasNoClockThreadFileOrNetworkOfItsOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.cenotaph.participant", "dev.cenotaph.authority.service")
+        .and()
+        .haveNameNotMatching(".*\\.(LiveParticipant|GrpcAuthorityLink)(\\$.*)?")
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAnyPackage("io.grpc..", "java.nio.file..", "java.net..")
+                .or(JavaClass.Predicates.belongToAnyOf(Thread.class, Random.class)))
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
+  private static boolean isServerLibrary(String artifact) {
+    return artifact.matches("(ratis|rocksdb|lucene|javalin|logback).*");
+  }
+
+  /** The artifacts that a module's users get with it, following this project's own modules. */
+  private static Set<String> broughtInBy(String module) throws Exception {
+    Set<String> artifacts = new TreeSet<>();
+    for (String artifact :
+        select(pomOf(module), "/project/dependencies/dependency[not(scope='test')]/artifactId")) {
+      artifacts.add(artifact);
+      if (artifact.startsWith("cenotaph-")) {
+        artifacts.addAll(broughtInBy(artifact.substring("cenotaph-".length())));
+      }
+    }
+    return artifacts;
+  }
+
+  private static File pomOf(String module) throws Exception {
+    for (String folder : select(new File("../../pom.xml"), "/project/modules/module")) {
+      File pom = new File("../../" + folder + "/pom.xml");
+      if (select(pom, "/project/artifactId").contains("cenotaph-" + module)) {
+        return pom;
+      }
+    }
+    throw new AssertionError("No module is named " + module);
+  }
+
+  private static List<String> select(File pom, String path) throws Exception {
+    NodeList found =
+        (NodeList)
+            XPathFactory.newInstance()
+                .newXPath()
+                .evaluate(
+                    path,
+                    DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(pom),
+                    XPathConstants.NODESET);
+    return IntStream.range(0, found.getLength())
+        .mapToObj(i -> found.item(i).getTextContent())
+        .toList();
+  }
+}
