@@ -8,13 +8,13 @@ import java.util.function.BooleanSupplier;
 /** Repeats a step on a beat, for as long as it has work. */
 final class Ticker {
   private final Connection connection;
-  private final Beat beat;
+  private final FlushSchedule beat;
   private final BooleanSupplier step;
   private final AtomicBoolean armed = new AtomicBoolean();
   private final Runnable tick = this::tick;
 
   /** The step returns whether it needs another tick. */
-  Ticker(Connection connection, Beat beat, BooleanSupplier step) {
+  Ticker(Connection connection, FlushSchedule beat, BooleanSupplier step) {
     this.connection = connection;
     this.step = step;
     this.beat = beat;

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
  * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
- * worth sending, or for the {@link Beat}, whichever is first. To a node that says it is crowded, a
- * client whose writes overlap sends only on the beat. So do workers' results, which no person waits
- * for.
+ * worth sending, or for the {@link FlushSchedule}, whichever is first. To a node that says it is
+ * crowded, a client whose writes overlap sends only on the beat. So do workers' results, which no
+ * person waits for.
  *
  * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
  * the writes still queued here safe to retry. Callbacks run with no lock held.
@@ -44,7 +44,7 @@ final class WriteStream {
 
   private final Connection connection;
   private final Budget budget;
-  private final Beat beat;
+  private final FlushSchedule beat;
   private final Ticker ticker;
   private final long lingerNanos;
   private final long deadlineNanos;
@@ -62,7 +62,7 @@ final class WriteStream {
   WriteStream(Connection connection, Budget budget, ClientOptions options) {
     this.connection = connection;
     this.budget = budget;
-    beat = new Beat(connection.node(), options.linger());
+    beat = new FlushSchedule(connection.node(), options.linger());
     ticker = new Ticker(connection, beat, this::tick);
     lingerNanos = options.linger().toNanos();
     deadlineNanos = options.deadline().toNanos();

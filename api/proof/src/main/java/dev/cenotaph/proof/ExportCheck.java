@@ -24,8 +24,8 @@ public final class ExportCheck {
   /** A whole export. {@code positions} has the last position of each log that it reaches. */
   public record Result(JsonNode header, long entries, JsonNode positions) {}
 
-  private static final byte[] CHECKPOINT = opening(Kind.CHECKPOINT);
-  private static final byte[] HEADER = opening(Kind.AUDIT_EXPORT);
+  private static final byte[] CHECKPOINT = opening(DocumentType.CHECKPOINT);
+  private static final byte[] HEADER = opening(DocumentType.AUDIT_EXPORT);
 
   private final Lines lines;
   private final KeyRing keys;
@@ -51,7 +51,10 @@ public final class ExportCheck {
   public static Point endOf(InputStream earlier, KeyRing keys) throws IOException {
     byte[] first = new Lines(earlier).next();
     return Point.of(
-        keys.verify(first == null ? new byte[0] : first, Kind.CHECKPOINT, Kind.AUDIT_EXPORT));
+        keys.verify(
+            first == null ? new byte[0] : first,
+            DocumentType.CHECKPOINT,
+            DocumentType.AUDIT_EXPORT));
   }
 
   /**
@@ -70,7 +73,7 @@ public final class ExportCheck {
   }
 
   private Result whole() throws IOException {
-    JsonNode header = keys.verify(line(), Kind.AUDIT_EXPORT);
+    JsonNode header = keys.verify(line(), DocumentType.AUDIT_EXPORT);
     Point end = Point.of(header);
     Point at = pass(Point.of(header.path("after")));
     JsonNode last = header;
@@ -93,7 +96,7 @@ public final class ExportCheck {
       link.add(line);
       entries++;
     }
-    JsonNode checkpoint = keys.verify(line, Kind.CHECKPOINT);
+    JsonNode checkpoint = keys.verify(line, DocumentType.CHECKPOINT);
     Point claimed = Point.of(checkpoint);
     require(
         claimed.checkpoint == previous.checkpoint + 1,
@@ -127,7 +130,7 @@ public final class ExportCheck {
   }
 
   /** No entry opens like this, because an entry's type has no dot. */
-  private static byte[] opening(Kind kind) {
+  private static byte[] opening(DocumentType kind) {
     return ("{\"type\":\"" + kind.type + "\"").getBytes(US_ASCII);
   }
 

@@ -63,7 +63,7 @@ public final class KeyRing {
   }
 
   /** Gives the document if one of these keys signed it, and as one of these kinds. */
-  public JsonNode verify(byte[] json, Kind... kinds) {
+  public JsonNode verify(byte[] json, DocumentType... kinds) {
     try {
       ObjectNode document = Json.parse(json, ObjectNode.class);
       String type = document.path("type").asText();
@@ -72,9 +72,9 @@ public final class KeyRing {
           "its type is not %s",
           kinds[0].type);
       checkArgument(
-          document.path("format").intValue() == Kind.FORMAT,
+          document.path("format").intValue() == DocumentType.FORMAT,
           "this release reads format %s, not %s",
-          Kind.FORMAT,
+          DocumentType.FORMAT,
           document.get("format"));
       checkArgument(isSigned(document.deepCopy()), "it was changed after it was signed");
       return document;

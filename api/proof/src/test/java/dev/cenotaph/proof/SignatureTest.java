@@ -21,7 +21,8 @@ class SignatureTest {
   private final Signer signer = Signer.generate();
   private final KeyRing keys = KeyRing.fromPem(new KeyRing(List.of(signer.publicKey())).toPem());
   private final ObjectNode signed =
-      signer.sign(Kind.CERTIFICATE, Map.of("subject", "a?/b", "rows", 7, "list", List.of(1, 2)));
+      signer.sign(
+          DocumentType.CERTIFICATE, Map.of("subject", "a?/b", "rows", 7, "list", List.of(1, 2)));
 
   @Test
   void reformattingChangesNothing() {
@@ -73,8 +74,8 @@ class SignatureTest {
 
   @Test
   void anotherKeyOrKindOrNoObjectIsRejected() {
-    assertRejected(Signer.generate().sign(Kind.CERTIFICATE, Map.of()).toString());
-    assertRejected(signer.sign(Kind.CHECKPOINT, Map.of()).toString());
+    assertRejected(Signer.generate().sign(DocumentType.CERTIFICATE, Map.of()).toString());
+    assertRejected(signer.sign(DocumentType.CHECKPOINT, Map.of()).toString());
     List.of("", "null", "[]", "7", "{}").forEach(this::assertRejected);
     assertThatThrownBy(() -> verify(signed.put("format", 2).toString()))
         .hasMessageContaining("format 1, not 2");
@@ -82,7 +83,7 @@ class SignatureTest {
   }
 
   private JsonNode verify(String text) {
-    return keys.verify(text.getBytes(UTF_8), Kind.CERTIFICATE);
+    return keys.verify(text.getBytes(UTF_8), DocumentType.CERTIFICATE);
   }
 
   private void assertRejected(String text) {

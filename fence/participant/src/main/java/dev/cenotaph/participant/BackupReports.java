@@ -13,13 +13,14 @@ final class BackupReports {
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(10);
 
-  private final Post post;
+  private final MaintenanceContext post;
   private final Worker worker;
   private final BackupCatalog catalog;
   private BackupList reported;
   private boolean busy;
 
-  BackupReports(Post post, Worker worker, BackupCatalog catalog, BackupList reported) {
+  BackupReports(
+      MaintenanceContext post, Worker worker, BackupCatalog catalog, BackupList reported) {
     this.post = post;
     this.worker = worker;
     this.catalog = catalog;

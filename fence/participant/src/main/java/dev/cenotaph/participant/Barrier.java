@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
  *
  * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. Time
- * decides only when to ask ({@link Rhythm}), and whom ({@link MemberRoute}).
+ * decides only when to ask ({@link BarrierPacer}), and whom ({@link MemberRoute}).
  *
  * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
  * to all if it is slow to pass.
@@ -53,13 +53,13 @@ final class Barrier {
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
-  private final Rhythm rhythm;
+  private final BarrierPacer rhythm;
   private final HeldLease lease;
   private final Listener listener;
   private final Quorum quorum;
   private final MemberRoute members;
   private final @Nullable RelayRoute relay;
-  private final Overdue overdue = new Overdue(HEDGE_NANOS);
+  private final HedgeTimer overdue = new HedgeTimer(HEDGE_NANOS);
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
   private long sent;
@@ -86,7 +86,7 @@ final class Barrier {
       Loop loop,
       AuthorityLink link,
       FenceLog fences,
-      Rhythm rhythm,
+      BarrierPacer rhythm,
       HeldLease lease,
       Listener listener) {
     this.lease = lease;

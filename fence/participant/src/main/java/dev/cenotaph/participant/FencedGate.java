@@ -54,7 +54,7 @@ final class FencedGate implements Gate {
   private final Settings settings;
   private final Admission admission;
   private final Node node;
-  private final Rhythm rhythm;
+  private final BarrierPacer rhythm;
   private final AtomicLong heldBytes = new AtomicLong();
   private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
 
@@ -65,7 +65,7 @@ final class FencedGate implements Gate {
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
 
-  FencedGate(Loop loop, Settings settings, Admission admission, Rhythm rhythm, Node node) {
+  FencedGate(Loop loop, Settings settings, Admission admission, BarrierPacer rhythm, Node node) {
     this.loop = loop;
     this.settings = settings;
     this.admission = admission;

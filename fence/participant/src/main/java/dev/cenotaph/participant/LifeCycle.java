@@ -41,7 +41,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private final Environment env;
   private final @Nullable Custody custody;
   private @Nullable Saga saga;
-  private volatile @Nullable Watch watch;
+  private volatile @Nullable Maintenance watch;
   private long incarnation;
   private Standing standing = Standing.CURRENT;
   private boolean opened;
@@ -62,7 +62,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   /** Empty until the node has its incarnation. Any thread may call. */
-  Optional<Watch> watch() {
+  Optional<Maintenance> watch() {
     return Optional.ofNullable(watch);
   }
 
@@ -164,8 +164,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
       saga.beganEmpty();
     }
     Lapses lapses = new Lapses(receipts, saga, env.metrics());
-    Post post =
-        new Post(
+    MaintenanceContext post =
+        new MaintenanceContext(
             identity,
             parts.fences,
             parts.barrier,
@@ -174,7 +174,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             lapses,
             env.loops(),
             env.metrics());
-    watch = new Watch(post, custody, record.getCustody());
+    watch = new Maintenance(post, custody, record.getCustody());
     parts.divergence.judge(parts.fences.position(), record.getHead());
     parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     parts.barrier.begin(self);

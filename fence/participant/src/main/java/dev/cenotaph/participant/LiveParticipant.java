@@ -72,10 +72,11 @@ public final class LiveParticipant implements AutoCloseable {
     gauge("cenotaph.saga.backlog", () -> participant.status().backlog());
     gauge("cenotaph.saga.exceptions", () -> participant.status().exceptions());
     gauge(
-        "cenotaph.patrol.covered", () -> participant.watch().map(Watch::patrolCovered).orElse(0.0));
+        "cenotaph.patrol.covered",
+        () -> participant.watch().map(Maintenance::patrolCovered).orElse(0.0));
     gauge(
         "cenotaph.purge.overdue",
-        () -> participant.watch().filter(Watch::purgeOverdue).isPresent() ? 1 : 0);
+        () -> participant.watch().filter(Maintenance::purgeOverdue).isPresent() ? 1 : 0);
     gauge("cenotaph.gate.held.bytes", participant::heldBytes);
     gauge("cenotaph.audit.spool.bytes", participant::spoolBytes);
   }
@@ -98,7 +99,7 @@ public final class LiveParticipant implements AutoCloseable {
   @Override
   public void close() {
     link.close();
-    participant.watch().ifPresent(Watch::stop);
+    participant.watch().ifPresent(Maintenance::stop);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).close();
     }

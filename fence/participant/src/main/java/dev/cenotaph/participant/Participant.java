@@ -115,7 +115,7 @@ public final class Participant {
   }
 
   /** Empty until the node has its incarnation. */
-  Optional<Watch> watch() {
+  Optional<Maintenance> watch() {
     return life.watch();
   }
 

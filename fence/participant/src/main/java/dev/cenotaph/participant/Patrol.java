@@ -33,7 +33,7 @@ final class Patrol {
 
   private record Step(RowScan.Stretch stretch, Suspects suspects, long workNanos) {}
 
-  private final Post post;
+  private final MaintenanceContext post;
   private final Loop loop;
   private final Lapses lapses;
   private final RowScan scan;
@@ -58,7 +58,7 @@ final class Patrol {
   private boolean reporting;
   private volatile double covered;
 
-  Patrol(Post post, RowScan scan, NodeCustody record) {
+  Patrol(MaintenanceContext post, RowScan scan, NodeCustody record) {
     this.post = post;
     this.scan = scan;
     loop = post.loop();

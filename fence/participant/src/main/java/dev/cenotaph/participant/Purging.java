@@ -24,7 +24,7 @@ final class Purging {
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
   private static final int SEARCH_BATCH = 4096;
 
-  private final Post post;
+  private final MaintenanceContext post;
   private final Loop loop;
   private final Purger purger;
   private final Worker worker;
@@ -49,7 +49,7 @@ final class Purging {
   private volatile boolean stopped;
   private volatile @Nullable DutyCycle running;
 
-  Purging(Post post, Purger purger, NodeCustody record) {
+  Purging(MaintenanceContext post, Purger purger, NodeCustody record) {
     this.post = post;
     this.purger = purger;
     loop = post.loop();

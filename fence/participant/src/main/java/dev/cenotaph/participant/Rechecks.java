@@ -16,7 +16,7 @@ final class Rechecks {
   /** It holds only if the subject is still at this generation; otherwise new rows may be in it. */
   private record Count(long rows, String subject, long generation) {}
 
-  private final Post post;
+  private final MaintenanceContext post;
   private final Worker worker;
   private final Lapses.Witness finds;
 
@@ -25,7 +25,7 @@ final class Rechecks {
 
   private boolean busy;
 
-  Rechecks(Post post, Worker worker) {
+  Rechecks(MaintenanceContext post, Worker worker) {
     this.post = post;
     this.worker = worker;
     finds = post.lapses().witness();

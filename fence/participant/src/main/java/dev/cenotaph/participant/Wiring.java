@@ -46,7 +46,7 @@ final class Wiring {
     Pace pace = new Pace(loop);
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
-    Rhythm rhythm = new Rhythm(loop, settings.barrierInterval());
+    BarrierPacer rhythm = new BarrierPacer(loop, settings.barrierInterval());
     barrier = new Barrier(loop, link, fences, rhythm, lease, node);
     relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine() instanceof MirroredEngine mirrored) {

@@ -58,7 +58,7 @@ public final class Agent {
   private final Node node;
   private final ExternalStore.Opener opener;
   private final AtomicReference<Participant> newest = new AtomicReference<>();
-  private volatile @Nullable Session session;
+  private volatile @Nullable AgentIncarnation session;
   private volatile String trouble = "it is starting";
 
   /** An interrupt alone is not enough, because a store's driver may swallow it. */
@@ -120,12 +120,12 @@ public final class Agent {
   }
 
   private boolean serving() {
-    Session now = session;
+    AgentIncarnation now = session;
     return now != null && now.serving();
   }
 
-  private Session current() {
-    Session now = session;
+  private AgentIncarnation current() {
+    AgentIncarnation now = session;
     if (now == null) {
       throw new GateClosedException(
           GateClosedException.Kind.UNVERIFIED, "The agent has no store: " + trouble);
@@ -136,7 +136,7 @@ public final class Agent {
   private void keepRunning() {
     try {
       while (true) {
-        try (Session opened = new Session(node, opener.open())) {
+        try (AgentIncarnation opened = new AgentIncarnation(node, opener.open())) {
           watch(opened);
         } catch (IOException e) {
           String cause = String.valueOf(e.getMessage());
@@ -152,7 +152,7 @@ public final class Agent {
     }
   }
 
-  private void watch(Session opened) throws IOException, InterruptedException {
+  private void watch(AgentIncarnation opened) throws IOException, InterruptedException {
     session = opened;
     newest.set(opened.participant());
     trouble = "it is starting";

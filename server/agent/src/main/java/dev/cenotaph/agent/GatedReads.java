@@ -37,12 +37,12 @@ final class GatedReads implements Closeable {
   }
 
   private final Identity identity;
-  private final Supplier<Session> session;
+  private final Supplier<AgentIncarnation> session;
   private final ExecutorService readers =
       Executors.newFixedThreadPool(
           THREADS, new ThreadFactoryBuilder().setNameFormat("read-%d").setDaemon(true).build());
 
-  GatedReads(NodeConfig config, Supplier<Session> session) {
+  GatedReads(NodeConfig config, Supplier<AgentIncarnation> session) {
     identity = Identity.of(config);
     this.session = session;
   }
@@ -105,7 +105,8 @@ final class GatedReads implements Closeable {
                             () -> Io.call(() -> read.from(now.store(), filter)), readers)));
   }
 
-  private <T> CompletableFuture<T> inSession(Function<Session, CompletableFuture<T>> work) {
+  private <T> CompletableFuture<T> inSession(
+      Function<AgentIncarnation, CompletableFuture<T>> work) {
     return CompletableFuture.supplyAsync(session, Runnable::run)
         .thenCompose(work)
         .orTimeout(PATIENCE_S, SECONDS);

@@ -10,6 +10,6 @@ public record Node(NodeConfig config, Grants grants, PrometheusMeterRegistry met
   public static Node of(NodeConfig config) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     meters.config().meterFilter(new Histograms());
-    return new Node(config, SavedRoll.load(config), meters);
+    return new Node(config, SavedTokens.load(config), meters);
   }
 }

@@ -37,7 +37,7 @@ public final class NodeProcess {
       NodeConfig config = NodeConfig.read(Path.of(args[0]));
       Node node = Node.of(config);
       try (NodeLock ignored = NodeLock.acquire(config);
-          RollFollower unused = new RollFollower(config, node.grants())) {
+          TokenFollower unused = new TokenFollower(config, node.grants())) {
         AutoCloseable running = starter.start(node);
         BackgroundThreads.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));

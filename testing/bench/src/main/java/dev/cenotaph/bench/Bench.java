@@ -70,10 +70,10 @@ public final class Bench {
     History history = Site.history(site.folder());
     Run started = new Run(options.workload(), cluster.map(), tag, history);
     run = started;
-    Session session;
+    RunPhases session;
     try (Clients clients = new Clients(cluster, started)) {
       session =
-          new Session(
+          new RunPhases(
               started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
       try {
         session.run(options);

@@ -1,12 +1,16 @@
 package dev.cenotaph.simulation;
 
-/** The entry point of {@code testing/simulation/run}: {@code FIRST_SEED COUNT}, or {@code --trace SEED}. */
+/**
+ * The entry point of {@code testing/simulation/run}: {@code FIRST_SEED COUNT}, or {@code --trace
+ * SEED}.
+ */
 public final class Simulate {
   private Simulate() {}
 
   public static void main(String[] args) {
     if (!String.join(" ", args).matches("(--trace|\\d{1,18}) \\d{1,18}")) {
-      System.err.println("Usage: testing/simulation/run FIRST_SEED COUNT, or testing/simulation/run --trace SEED");
+      System.err.println(
+          "Usage: testing/simulation/run FIRST_SEED COUNT, or testing/simulation/run --trace SEED");
       System.exit(2);
     }
     long last = Long.parseLong(args[1]);

@@ -25,8 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens the cluster folders that releases have written, with {@code testing/system-tests/keep-folder}. If
- * this fails, the change cannot read users' data: fix the code, and leave the archives alone.
+ * Opens the cluster folders that releases have written, with {@code
+ * testing/system-tests/keep-folder}. If this fails, the change cannot read users' data: fix the
+ * code, and leave the archives alone.
  */
 class KeptFolderTest {
   private static final String WRITTEN_IN = "/tmp/cenotaph-kept";

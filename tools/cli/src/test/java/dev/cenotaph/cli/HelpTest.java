@@ -65,7 +65,8 @@ class HelpTest {
   void everyExitCodeIsDocumented(Failure.Kind kind) throws Exception {
     assertThat(Cenotaph.commandLine().getCommandSpec().usageMessage().exitCodeList())
         .containsKey("" + kind.exitCode);
-    assertThat(Files.readString(Path.of("../../docs/cli.md"))).contains("| " + kind.exitCode + " |");
+    assertThat(Files.readString(Path.of("../../docs/cli.md")))
+        .contains("| " + kind.exitCode + " |");
   }
 
   @Test

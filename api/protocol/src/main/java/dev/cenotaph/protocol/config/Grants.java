@@ -3,8 +3,8 @@ package dev.cenotaph.protocol.config;
 import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
-import dev.cenotaph.protocol.v1.Roll;
 import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ public final class Grants {
 
   private final List<Token> configured;
   private final @Nullable String store;
-  private Roll roll = Roll.getDefaultInstance();
+  private TokenList roll = TokenList.getDefaultInstance();
   private volatile Map<String, Grant> byHash;
   private volatile CompletableFuture<?> current = CompletableFuture.completedFuture(null);
 
@@ -39,7 +39,7 @@ public final class Grants {
    * The configured tokens and the roll's, revoked ones included. A name in the configuration
    * replaces the roll's token of that name, so that new keys for a node shut out its old ones.
    */
-  public static List<Token> merge(List<Token> configured, Roll roll) {
+  public static List<Token> merge(List<Token> configured, TokenList roll) {
     Set<String> names = configured.stream().map(Token::getName).collect(toSet());
     Map<String, Token> byHash = new LinkedHashMap<>();
     configured.forEach(token -> byHash.put(token.getSha256(), token));
@@ -76,8 +76,8 @@ public final class Grants {
    * Takes in a roll of any age. The newest says which tokens exist, and a revocation in any of them
    * is never forgotten.
    */
-  public synchronized void learn(Roll heard) {
-    Roll newest = heard.getVersion() > roll.getVersion() ? heard : roll;
+  public synchronized void learn(TokenList heard) {
+    TokenList newest = heard.getVersion() > roll.getVersion() ? heard : roll;
     Map<String, Token> tokens = new LinkedHashMap<>();
     newest.getTokensList().forEach(token -> tokens.put(token.getSha256(), token));
     Stream.concat(roll.getTokensList().stream(), heard.getTokensList().stream())
@@ -103,7 +103,7 @@ public final class Grants {
   }
 
   /** All that has been learnt. */
-  public synchronized Roll roll() {
+  public synchronized TokenList roll() {
     return roll;
   }
 

@@ -15,8 +15,8 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
-import dev.cenotaph.protocol.v1.Roll;
 import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -131,7 +131,7 @@ final class TokenRoutes {
   }
 
   private Stream<Token> all() {
-    Roll roll = Calls.await(controls.read(view -> view.controls().saved().getRoll()));
+    TokenList roll = Calls.await(controls.read(view -> view.controls().saved().getRoll()));
     return Grants.merge(configured, roll).stream()
         .filter(token -> !token.getRole().equals(Role.NODE.name()));
   }

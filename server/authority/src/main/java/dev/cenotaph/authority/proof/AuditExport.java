@@ -12,8 +12,8 @@ import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck.Point;
-import dev.cenotaph.proof.Kind;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
@@ -79,7 +79,8 @@ final class AuditExport implements Handler {
             Notary.pointOf(start),
             end.checkpoint(),
             end.hash());
-    byte[] signed = keys.signer().sign(Kind.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
+    byte[] signed =
+        keys.signer().sign(DocumentType.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
     context.contentType("application/x-ndjson");
     OutputStream out = context.res().getOutputStream();
     writeLine(signed, out);

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.proof.CertificatePage;
-import dev.cenotaph.proof.Kind;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.protocol.v1.Erasure;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -23,7 +23,7 @@ record CertificateRoute(Certifier certifier, Keys keys) implements Handler {
     checkArgument(
         format.equals("json") || format.equals("html"), "The format must be json or html");
     Erasure erasure = Calls.erasure(certifier.trail().authority(), context);
-    JsonNode certificate = keys.signer().sign(Kind.CERTIFICATE, certifier.certify(erasure));
+    JsonNode certificate = keys.signer().sign(DocumentType.CERTIFICATE, certifier.certify(erasure));
     boolean html = format.equals("html");
     String body = html ? CertificatePage.of(certificate) : certificate.toPrettyString() + "\n";
     context

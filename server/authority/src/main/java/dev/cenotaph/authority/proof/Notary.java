@@ -6,8 +6,8 @@ import dev.cenotaph.authority.audit.Notes;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.authority.audit.v1.NewCheckpoint;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck.Point;
-import dev.cenotaph.proof.Kind;
 import dev.cenotaph.proof.Link;
 import dev.cenotaph.proof.Signer;
 import java.util.HexFormat;
@@ -108,7 +108,8 @@ final class Notary {
                 .addAllPositions(positions.values())
                 .setHash(ByteString.fromHex(statement.hash))
                 .setSigned(
-                    ByteString.copyFromUtf8(signer.sign(Kind.CHECKPOINT, statement).toString())))
+                    ByteString.copyFromUtf8(
+                        signer.sign(DocumentType.CHECKPOINT, statement).toString())))
         .build();
   }
 }

@@ -83,7 +83,7 @@ public final class AuthorityRecovery implements Closeable {
       images.addEmpty();
     }
     List<Chain> copies = ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores()));
-    Rolls rolls = new Rolls(config, images.all(), survey.stores());
+    SurvivingTokens rolls = new SurvivingTokens(config, images.all(), survey.stores());
     Map<String, Integer> stores = storesInService(images.all(), rolls);
     checkNames(stores, copies);
     List<Image> candidates = images.all().stream().filter(this::followed).toList();
@@ -144,7 +144,7 @@ public final class AuthorityRecovery implements Closeable {
    * The shards of each store that is configured, or that any survivor knows of and none knows to be
    * retired. One that joined after a backup may be known only by its nodes' tokens.
    */
-  private Map<String, Integer> storesInService(List<Image> images, Rolls rolls) {
+  private Map<String, Integer> storesInService(List<Image> images, SurvivingTokens rolls) {
     Map<String, Integer> shards = new LinkedHashMap<>();
     rolls
         .newcomers()

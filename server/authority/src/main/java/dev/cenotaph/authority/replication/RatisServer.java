@@ -63,7 +63,7 @@ final class RatisServer implements AutoCloseable {
     LogFolder logFolder = new LogFolder(segments);
     RatisMachine machine = new RatisMachine(seat, state, logFolder, applied);
     machine.load();
-    new Segments(seat.folder()).mend(applied.position());
+    new RaftLogFiles(seat.folder()).mend(applied.position());
     RaftGroupId groupId = RaftGroupId.valueOf(id);
     RaftServer server =
         RaftServer.newBuilder()

@@ -31,8 +31,8 @@ public final class StoppedGroup {
   public LogPosition replay(Machine machine) throws IOException {
     DurableFiles.createFolder(folder);
     LogPosition end = new Snapshots(folder).load(machine);
-    for (LogSegmentPath segment : new Segments(folder).list()) {
-      for (LogEntryProto entry : Segments.read(segment)) {
+    for (LogSegmentPath segment : new RaftLogFiles(folder).list()) {
+      for (LogEntryProto entry : RaftLogFiles.read(segment)) {
         if (entry.getIndex() > end.index() + 1) {
           throw new IOException("The Raft log lacks the entries after " + end);
         }

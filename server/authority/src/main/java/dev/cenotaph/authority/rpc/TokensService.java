@@ -13,8 +13,8 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
-import dev.cenotaph.protocol.v1.Roll;
 import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.TokensGrpc;
 import dev.cenotaph.protocol.v1.WatchTokensRequest;
 import io.grpc.Status;
@@ -41,11 +41,11 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   private static final int MAX_WATCHERS = 32_768;
 
   private static final class Watcher {
-    final ServerCallStreamObserver<Roll> stream;
+    final ServerCallStreamObserver<TokenList> stream;
     List<Token> revoked;
     long sent = -1;
 
-    Watcher(ServerCallStreamObserver<Roll> stream, List<Token> revoked) {
+    Watcher(ServerCallStreamObserver<TokenList> stream, List<Token> revoked) {
       this.stream = stream;
       this.revoked = revoked;
     }
@@ -77,13 +77,13 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   }
 
   @Override
-  public void watch(WatchTokensRequest request, StreamObserver<Roll> replies) {
+  public void watch(WatchTokensRequest request, StreamObserver<TokenList> replies) {
     Callers.require(Role.NODE);
     if (watchers.size() >= MAX_WATCHERS) {
       throw Status.RESOURCE_EXHAUSTED.withDescription("Too many watchers").asRuntimeException();
     }
     Watcher watcher =
-        new Watcher((ServerCallStreamObserver<Roll>) replies, request.getRevokedList());
+        new Watcher((ServerCallStreamObserver<TokenList>) replies, request.getRevokedList());
     watcher.stream.setOnCancelHandler(() -> watchers.remove(watcher));
     watchers.add(watcher);
     loop.execute(this::send);
@@ -102,7 +102,7 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   }
 
   private void send(Watcher watcher, SavedControls state) {
-    Roll roll = state.getRoll();
+    TokenList roll = state.getRoll();
     if (watcher.sent != roll.getVersion() && watcher.stream.isReady()) {
       watcher.sent = roll.getVersion();
       watcher.stream.onNext(roll);

@@ -17,7 +17,7 @@ final class Aftermaths {
   static Aftermath of(Holders holders) {
     Member member = holders.owner();
     long position = holders.position();
-    Records records = holders.records();
+    ProgressTable records = holders.records();
     NodeState node = holders.nodes().get(member.number());
     CustodyRecords custody = records.custody();
     NodeCustody kept = node.kept().record();

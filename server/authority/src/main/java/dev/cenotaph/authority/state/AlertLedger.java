@@ -20,10 +20,10 @@ final class AlertLedger {
 
   private final List<Alert> open;
   private final Events events;
-  private final Records records;
+  private final ProgressTable records;
   private final FenceLog log;
 
-  AlertLedger(List<Alert> saved, Events events, Records records, FenceLog log) {
+  AlertLedger(List<Alert> saved, Events events, ProgressTable records, FenceLog log) {
     this.open = new ArrayList<>(saved);
     this.events = events;
     this.records = records;

@@ -14,7 +14,7 @@ import java.util.List;
  * Works out which stores an erasure waits for. Completion is never stored: it follows from the
  * registry and from the progress of the one node in each store that owns the subject.
  */
-record Completion(Registry registry, List<NodeState> nodes, Records records) {
+record Completion(Registry registry, List<NodeState> nodes, ProgressTable records) {
   /** A store that must confirm an erasure, or had to until it was retired. */
   record Duty(Registration store, int node, long position, boolean confirmed) {
     boolean pending() {

@@ -53,7 +53,7 @@ final class ControlLedger {
     events = new Events(records, saved.getEvents());
     holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
     tokens = new TokenLedger(saved.getRoll(), events);
-    alerts = new AlertLedger(saved.getAlertsList(), events, new Records(table), host.log);
+    alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     newcomers = new TreeMap<>(saved.getNewcomersMap());
     audited = saved.getAudited();

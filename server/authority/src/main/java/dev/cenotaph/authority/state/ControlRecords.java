@@ -21,8 +21,8 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
- * Holds, held requests, events and their indexes, in the table that {@link Records} uses. Their
- * kinds are capital letters, so that the two never meet.
+ * Holds, held requests, events and their indexes, in the table that {@link ProgressTable} uses.
+ * Their kinds are capital letters, so that the two never meet.
  */
 final class ControlRecords {
   private static final byte HOLD = 'H';
@@ -51,15 +51,15 @@ final class ControlRecords {
   }
 
   void put(Hold hold) {
-    table.put(Records.key(HOLD, 0, hold.getNumber()), hold.toByteArray());
+    table.put(ProgressTable.key(HOLD, 0, hold.getNumber()), hold.toByteArray());
   }
 
   void put(HeldRequest request) {
-    table.put(Records.key(REQUEST, 0, request.getNumber()), request.toByteArray());
+    table.put(ProgressTable.key(REQUEST, 0, request.getNumber()), request.toByteArray());
   }
 
   void put(Event event) {
-    table.put(Records.key(EVENT, 0, event.getNumber()), event.toByteArray());
+    table.put(ProgressTable.key(EVENT, 0, event.getNumber()), event.toByteArray());
   }
 
   void put(String once, Outcome outcome) {
@@ -110,7 +110,7 @@ final class ControlRecords {
   }
 
   private <T> T get(byte kind, long number, Parser<T> parser) {
-    byte[] value = table.get(Records.key(kind, 0, number));
+    byte[] value = table.get(ProgressTable.key(kind, 0, number));
     checkState(value != null, "The table lacks record %s of kind %s", number, (char) kind);
     return Io.call(() -> parser.parseFrom(value));
   }

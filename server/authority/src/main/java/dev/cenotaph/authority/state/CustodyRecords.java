@@ -23,9 +23,9 @@ final class CustodyRecords {
   private static final int LAPSES_LISTED = 100;
 
   private final Table table;
-  private final Records records;
+  private final ProgressTable records;
 
-  CustodyRecords(Table table, Records records) {
+  CustodyRecords(Table table, ProgressTable records) {
     this.table = table;
     this.records = records;
   }
@@ -34,11 +34,11 @@ final class CustodyRecords {
   void putPurge(int node, long first, long last, long atMs) {
     long before = purgedAtMs(node, first - 1);
     if (before != 0) {
-      table.put(Records.key(PURGE, node, first - 1), Longs.toByteArray(before));
+      table.put(ProgressTable.key(PURGE, node, first - 1), Longs.toByteArray(before));
     }
     List<Long> ends = new ArrayList<>(List.of(last));
     records.scan(PURGE, node, first, (end, value) -> end < last && ends.add(end));
-    ends.forEach(end -> table.put(Records.key(PURGE, node, end), Longs.toByteArray(atMs)));
+    ends.forEach(end -> table.put(ProgressTable.key(PURGE, node, end), Longs.toByteArray(atMs)));
   }
 
   /** Means something only for a position that the node has purged. */
@@ -51,7 +51,7 @@ final class CustodyRecords {
     updateLapse(lapse);
     List<Long> known = lapseNumbers(node, lapse.getErasureId());
     table.put(
-        Records.key(LAPSES_OF_ERASURE, node, lapse.getErasureId()),
+        ProgressTable.key(LAPSES_OF_ERASURE, node, lapse.getErasureId()),
         LapseNumbers.newBuilder()
             .addAllNumbers(known.subList(known.size() < LAPSES_LISTED ? 0 : 1, known.size()))
             .addNumbers(lapse.getNumber())
@@ -60,7 +60,7 @@ final class CustodyRecords {
   }
 
   void updateLapse(Lapse lapse) {
-    table.put(Records.key(LAPSE, 0, lapse.getNumber()), lapse.toByteArray());
+    table.put(ProgressTable.key(LAPSE, 0, lapse.getNumber()), lapse.toByteArray());
   }
 
   Lapse lapse(long number) {
@@ -78,7 +78,8 @@ final class CustodyRecords {
   }
 
   void putRecheck(int node, Recheck recheck) {
-    table.put(Records.key(RECHECK, node, recheck.getResult().getPosition()), recheck.toByteArray());
+    table.put(
+        ProgressTable.key(RECHECK, node, recheck.getResult().getPosition()), recheck.toByteArray());
   }
 
   /** Empty if there has been none. */
@@ -87,7 +88,7 @@ final class CustodyRecords {
   }
 
   void putRestore(int node, RestoreRecord restore) {
-    table.put(Records.key(RESTORE, node, restore.getIncarnation()), restore.toByteArray());
+    table.put(ProgressTable.key(RESTORE, node, restore.getIncarnation()), restore.toByteArray());
   }
 
   List<RestoreRecord> restores(int node) {

@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
 /** Judges one request to erase: each subject gets a tombstone, has one already, or is held. */
 final class EraseJudge {
   private final FenceLog log;
-  private final Records records;
+  private final ProgressTable records;
   private final HoldLedger holds;
   private final Intent intent;
   private final List<Fence> tombstones = new ArrayList<>();
@@ -30,7 +30,7 @@ final class EraseJudge {
   /** Spares a large call that is repeated a look-up for each subject. */
   private Positions madeEarlier = Positions.NONE;
 
-  EraseJudge(FenceLog log, Records records, HoldLedger holds, Change change, Intent who) {
+  EraseJudge(FenceLog log, ProgressTable records, HoldLedger holds, Change change, Intent who) {
     this.log = log;
     this.records = records;
     this.holds = holds;

@@ -41,7 +41,7 @@ public final class FenceState {
   public static final int FORMAT = 1;
 
   private final FenceLog log;
-  private final Records records;
+  private final ProgressTable records;
   private final NodeLedger nodes;
   private final Orders orders;
   private final CustodyLedger custody;
@@ -66,7 +66,7 @@ public final class FenceState {
         log.position(),
         summary.getHead().getPosition());
     this.log = log;
-    records = new Records(table);
+    records = new ProgressTable(table);
     orders = new Orders(summary.getDirectivesMap());
     custody = new CustodyLedger(records.custody(), orders, summary.getLapses());
     rechecks = summary.getRechecks();

@@ -25,14 +25,18 @@ import java.util.TreeMap;
  */
 final class NodeLedger {
   private final FenceLog log;
-  private final Records records;
+  private final ProgressTable records;
   private final CustodyLedger custody;
   private final AlertLedger alerts;
   private final List<NodeState> nodes = new ArrayList<>();
   private ImmutableSortedMap<String, Integer> longestLeasesMs;
 
   NodeLedger(
-      Summary saved, FenceLog log, Records records, CustodyLedger custody, AlertLedger alerts) {
+      Summary saved,
+      FenceLog log,
+      ProgressTable records,
+      CustodyLedger custody,
+      AlertLedger alerts) {
     this.log = log;
     this.records = records;
     this.custody = custody;

@@ -8,8 +8,8 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
-import dev.cenotaph.protocol.v1.Roll;
 import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -23,14 +23,14 @@ final class TokenLedger {
   private static final int MAX_TOKENS = 10_000;
 
   private final Events events;
-  private Roll roll;
+  private TokenList roll;
 
-  TokenLedger(Roll saved, Events events) {
+  TokenLedger(TokenList saved, Events events) {
     this.roll = saved;
     this.events = events;
   }
 
-  Roll roll() {
+  TokenList roll() {
     return roll;
   }
 
@@ -49,7 +49,7 @@ final class TokenLedger {
   }
 
   void add(List<Token> tokens, Intent intent, long revision) {
-    Roll.Builder next = roll.toBuilder().setVersion(revision);
+    TokenList.Builder next = roll.toBuilder().setVersion(revision);
     for (Token token : tokens) {
       next.addTokens(
           token.toBuilder().setCreatedBy(intent.getBy()).setCreatedAtMs(intent.getAtMs()));
@@ -80,7 +80,7 @@ final class TokenLedger {
             .setRevokedAtMs(intent.getAtMs())
             .setRevokedIn(revision);
     int index = roll.getTokensList().indexOf(token);
-    Roll.Builder next = roll.toBuilder().setVersion(revision);
+    TokenList.Builder next = roll.toBuilder().setVersion(revision);
     roll = (index < 0 ? next.addTokens(revoked) : next.setTokens(index, revoked)).build();
     events.add(event("token_revoked", token, intent));
     return Outcome.newBuilder();

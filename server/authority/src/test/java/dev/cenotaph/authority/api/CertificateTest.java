@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.proof.CertificateWords;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.KeyRing;
-import dev.cenotaph.proof.Kind;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Finds;
@@ -154,11 +154,11 @@ class CertificateTest extends ApiTest {
     assertThat(api.call(Role.AUDITOR, "POST", "/v1/public-key/rotate", "").status()).isEqualTo(403);
     JsonNode newId = api.post("/v1/public-key/rotate", "").json().get("key_id");
 
-    assertThat(keys().verify(old, Kind.CERTIFICATE))
-        .isEqualTo(oldKey.verify(old, Kind.CERTIFICATE));
+    assertThat(keys().verify(old, DocumentType.CERTIFICATE))
+        .isEqualTo(oldKey.verify(old, DocumentType.CERTIFICATE));
     assertThat(certificate(FIRST).get("key_id")).isEqualTo(newId);
     byte[] fresh = api.get(FIRST).text().getBytes(UTF_8);
-    assertThatThrownBy(() -> oldKey.verify(fresh, Kind.CERTIFICATE))
+    assertThatThrownBy(() -> oldKey.verify(fresh, DocumentType.CERTIFICATE))
         .hasMessageContaining("fetch the public key again");
     assertThat(column(api.items("/v1/audit?type=key_rotated"), "by"))
         .containsExactly("the-OPERATOR");
@@ -183,6 +183,6 @@ class CertificateTest extends ApiTest {
   }
 
   private JsonNode certificate(String path) throws Exception {
-    return keys().verify(api.get(path).text().getBytes(UTF_8), Kind.CERTIFICATE);
+    return keys().verify(api.get(path).text().getBytes(UTF_8), DocumentType.CERTIFICATE);
   }
 }

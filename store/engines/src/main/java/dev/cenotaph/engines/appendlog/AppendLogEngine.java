@@ -29,7 +29,7 @@ public final class AppendLogEngine implements RowEngine {
   /** Bounds the work of one page of a scan that meets only removed or hidden records. */
   private static final int SCAN_RECORDS = 100_000;
 
-  private final Segments segments;
+  private final SegmentFolder segments;
   private final LogSweeper sweeper;
 
   public AppendLogEngine(Path folder) throws IOException {
@@ -37,7 +37,7 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   AppendLogEngine(Path folder, int segmentRows) throws IOException {
-    segments = new Segments(folder, segmentRows);
+    segments = new SegmentFolder(folder, segmentRows);
     sweeper = new LogSweeper(segments);
   }
 
@@ -163,7 +163,7 @@ public final class AppendLogEngine implements RowEngine {
     for (Segment segment : segments.from(from)) {
       long end = segment.end();
       long place = segment.placeOf(from);
-      Records records = segment.records(Records.DENSE_BYTES);
+      RecordReader records = segment.records(RecordReader.DENSE_BYTES);
       for (; place < end; place = Place.after(place, records.length())) {
         records.moveTo(Place.position(place));
         if (!segment.isRemoved(place) && filter.shows(records.subject(), records.generation())) {
@@ -184,7 +184,7 @@ public final class AppendLogEngine implements RowEngine {
   private void putBack(Change.Put put) throws IOException {
     Segment segment = segments.from(put.offset()).get(0);
     long place = segment.placeOf(put.offset());
-    Records record = segment.records(Records.SPARSE_BYTES);
+    RecordReader record = segment.records(RecordReader.SPARSE_BYTES);
     checkState(
         place < segment.end()
             && record.moveTo(Place.position(place)).offset() == put.offset()

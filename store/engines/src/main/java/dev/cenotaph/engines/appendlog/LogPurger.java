@@ -19,12 +19,12 @@ final class LogPurger {
   private static final int SMALL_BYTES = 1 << 20;
   private static final int RECORDS_PER_REST = 1024;
 
-  private final Segments segments;
+  private final SegmentFolder segments;
   private final LogSweeper sweeper;
   private final Purge purge;
-  private final ByteBuffer unwritten = ByteBuffer.allocate(2 * Records.MAX_BYTES);
+  private final ByteBuffer unwritten = ByteBuffer.allocate(2 * RecordReader.MAX_BYTES);
 
-  LogPurger(Segments segments, LogSweeper sweeper, Purge purge) {
+  LogPurger(SegmentFolder segments, LogSweeper sweeper, Purge purge) {
     this.segments = segments;
     this.sweeper = sweeper;
     this.purge = purge;
@@ -86,7 +86,7 @@ final class LogPurger {
   private BitSet copyKept(Segment source, Segment copy) throws IOException {
     int syncedBytes = Place.position(copy.end());
     BitSet dropped = new BitSet();
-    Records records = source.records(Records.DENSE_BYTES);
+    RecordReader records = source.records(RecordReader.DENSE_BYTES);
     for (long at = Place.FIRST; at < source.end(); at = Place.after(at, records.length())) {
       StoredRow row = records.moveTo(Place.position(at)).row();
       if (source.isRemoved(at) && purge.isFinal(row)) {
@@ -96,7 +96,8 @@ final class LogPurger {
             new Change.Put(row.offset(), row.subject(), row.generation(), row.key(), row.value()),
             unwritten);
       }
-      if (unwritten.remaining() < Records.MAX_BYTES || Place.ordinal(at) % RECORDS_PER_REST == 0) {
+      if (unwritten.remaining() < RecordReader.MAX_BYTES
+          || Place.ordinal(at) % RECORDS_PER_REST == 0) {
         copy.write(unwritten);
         if (Place.position(copy.end()) - syncedBytes >= TrickleFile.SYNC_BYTES) {
           copy.sync();

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the segments' records one after another, and never asks the index for a subject. */
-record LogScan(Segments segments) implements RowScan {
+record LogScan(SegmentFolder segments) implements RowScan {
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
     OffsetPass pass =
@@ -35,7 +35,7 @@ record LogScan(Segments segments) implements RowScan {
     for (Segment segment : segments.from(pass.next())) {
       long end = segment.end();
       long place = segment.placeOf(pass.next());
-      Records records = segment.records(Records.DENSE_BYTES);
+      RecordReader records = segment.records(RecordReader.DENSE_BYTES);
       for (; place < end; place = Place.after(place, records.length())) {
         records.moveTo(Place.position(place));
         if (!segment.isRemoved(place)) {
@@ -56,7 +56,7 @@ record LogScan(Segments segments) implements RowScan {
     boolean present =
         place < segment.end()
             && !segment.isRemoved(place)
-            && sighting(segment.records(Records.SPARSE_BYTES).moveTo(Place.position(place)))
+            && sighting(segment.records(RecordReader.SPARSE_BYTES).moveTo(Place.position(place)))
                 .equals(row);
     if (present) {
       segment.setRemoved(place, true);
@@ -64,7 +64,7 @@ record LogScan(Segments segments) implements RowScan {
     return present;
   }
 
-  private static Row sighting(Records record) {
+  private static Row sighting(RecordReader record) {
     return OffsetPass.row(record.subject(), record.generation(), record.offset());
   }
 }

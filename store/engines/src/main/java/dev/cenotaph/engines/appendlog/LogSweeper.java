@@ -14,14 +14,14 @@ final class LogSweeper {
   private static final int MAX_BOOKMARKS = 10_000;
   private static final Bookmark START = new Bookmark(0, Place.FIRST);
 
-  private final Segments segments;
+  private final SegmentFolder segments;
 
   /** Where unfinished sweeps stopped. Forgetting one costs only time. */
   private final Map<Target, Bookmark> bookmarks = new HashMap<>();
 
   private record Bookmark(long segmentFirstOffset, long place) {}
 
-  LogSweeper(Segments segments) {
+  LogSweeper(SegmentFolder segments) {
     this.segments = segments;
   }
 
@@ -61,7 +61,8 @@ final class LogSweeper {
         segment.firstOffset() == bookmark.segmentFirstOffset() ? bookmark.place() : Place.FIRST;
     long removed = 0;
     for (Run run : segment.runs(hash)) {
-      Records first = segment.records(Records.SPARSE_BYTES).moveTo(Place.position(run.place(0)));
+      RecordReader first =
+          segment.records(RecordReader.SPARSE_BYTES).moveTo(Place.position(run.place(0)));
       if (first.generation() > target.throughGeneration()
           || !first.subject().equals(target.subject())) {
         continue;

@@ -7,9 +7,9 @@ import java.util.List;
 
 /** Counts rows by reading every record that the index names and that has not been removed. */
 final class LogVerifier implements Verifier {
-  private final Segments segments;
+  private final SegmentFolder segments;
 
-  LogVerifier(Segments segments) {
+  LogVerifier(SegmentFolder segments) {
     this.segments = segments;
   }
 

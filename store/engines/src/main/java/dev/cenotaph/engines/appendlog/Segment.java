@@ -89,7 +89,7 @@ final class Segment implements Closeable {
     try {
       Segment segment = restore(folder, state, file, Math.max(maxRows, Place.ordinal(state.end())));
       file.channel().truncate(Place.position(state.end()));
-      Records records = segment.records(Records.DENSE_BYTES);
+      RecordReader records = segment.records(RecordReader.DENSE_BYTES);
       while (segment.next < state.end()) {
         records.moveTo(Place.position(segment.next));
         byte[] subject = records.subject().getBytes(ISO_8859_1);
@@ -144,7 +144,7 @@ final class Segment implements Closeable {
   void append(Change.Put put, ByteBuffer buffer) throws IOException {
     byte[] subject = put.subject().getBytes(ISO_8859_1);
     int start = buffer.position();
-    Records.encode(put, subject, buffer);
+    RecordReader.encode(put, subject, buffer);
     indexNext(subject, put.generation(), put.offset(), buffer.position() - start);
   }
 
@@ -184,7 +184,7 @@ final class Segment implements Closeable {
     }
     long limit = end;
     long place = Math.min(index.placeNear(offset), limit);
-    Records records = records(4 * Records.SPARSE_BYTES);
+    RecordReader records = records(4 * RecordReader.SPARSE_BYTES);
     while (place < limit && records.moveTo(Place.position(place)).offset() < offset) {
       place = Place.after(place, records.length());
     }
@@ -192,8 +192,8 @@ final class Segment implements Closeable {
   }
 
   /** A reader of every record that was before the end when this was called. */
-  Records records(int windowBytes) {
-    return new Records(file, Place.position(end), windowBytes);
+  RecordReader records(int windowBytes) {
+    return new RecordReader(file, Place.position(end), windowBytes);
   }
 
   boolean isRemoved(long place) {

@@ -14,7 +14,7 @@ final class SubjectRecords {
 
   /** Receives a record that has not been removed, and says whether to go on. */
   interface Visitor {
-    boolean visit(Records record, long place) throws IOException;
+    boolean visit(RecordReader record, long place) throws IOException;
   }
 
   SubjectRecords(String subject) {
@@ -35,7 +35,8 @@ final class SubjectRecords {
     long end = segment.end();
     for (Run run : segment.runs(hash)) {
       boolean dense = run.size() > 1 && meanGapBytes(run) < DENSE_GAP_BYTES;
-      Records records = segment.records(dense ? Records.DENSE_BYTES : Records.SPARSE_BYTES);
+      RecordReader records =
+          segment.records(dense ? RecordReader.DENSE_BYTES : RecordReader.SPARSE_BYTES);
       for (int i = run.countBelow(from); i < run.size(); i++) {
         long place = run.place(i);
         if (place < end

@@ -16,9 +16,9 @@ public final class StrayRecord {
     String alias = "?".repeat(row.subject().length());
     Path file;
     int position;
-    ByteBuffer record = ByteBuffer.allocate(Records.MAX_BYTES);
-    Records.encode(row, row.subject().getBytes(StandardCharsets.ISO_8859_1), record);
-    try (Segments segments = new Segments(folder, 1 << 10)) {
+    ByteBuffer record = ByteBuffer.allocate(RecordReader.MAX_BYTES);
+    RecordReader.encode(row, row.subject().getBytes(StandardCharsets.ISO_8859_1), record);
+    try (SegmentFolder segments = new SegmentFolder(folder, 1 << 10)) {
       segments.append(
           new Change.Put(row.offset(), alias, row.generation(), row.key(), row.value()));
       segments.publish();

@@ -71,14 +71,14 @@ final class StoreRoutes {
         "/v1/backup",
         audited(
             Kind.BACKUP,
-            call -> Later.answer(call, store.backup(), backup -> Bodies.write(call, backup))),
+            call -> AsyncReply.answer(call, store.backup(), backup -> Bodies.write(call, backup))),
         OPERATOR);
     routes.post(
         "/v1/scrub",
         audited(
             Kind.SCRUB,
             call ->
-                Later.answer(
+                AsyncReply.answer(
                     call, store.scrub(), all -> Bodies.write(call, new Listing<>(all, null)))),
         OPERATOR);
     routes.post("/v1/accept-loss", audited(Kind.ACCEPT_LOSS, this::acceptLoss), OPERATOR);
@@ -93,11 +93,11 @@ final class StoreRoutes {
 
   private Handler page(Function<Context, Store.Query<Page>> query) {
     return call ->
-        Later.answer(call, store.read(query.apply(call)), page -> rows.write(call, page));
+        AsyncReply.answer(call, store.read(query.apply(call)), page -> rows.write(call, page));
   }
 
   private void get(Context call) {
-    Later.answer(
+    AsyncReply.answer(
         call,
         store.read(requests.get(call.pathParam("subject"), call.pathParam("key"))),
         found -> {
@@ -112,7 +112,7 @@ final class StoreRoutes {
   }
 
   private void count(Context call) {
-    Later.answer(
+    AsyncReply.answer(
         call,
         requests.count(call.pathParam("subject")),
         count -> Bodies.write(call, Map.of("rows", count)));
@@ -125,7 +125,7 @@ final class StoreRoutes {
       throw new IllegalArgumentException("\"max\" must be at least 1");
     }
     Duration visibility = seconds(take.visibilityS(), Requests.DEFAULT_VISIBILITY);
-    Later.answer(
+    AsyncReply.answer(
         call,
         requests.take(max, visibility, seconds(take.waitS(), Duration.ZERO)),
         jobs -> {
@@ -136,12 +136,12 @@ final class StoreRoutes {
 
   private void ack(Context call) {
     long id = number("A job's id", call.pathParam("id"));
-    Later.answer(
+    AsyncReply.answer(
         call, requests.ack(List.of(id)), done -> Bodies.write(call, Map.of("id", "" + id)));
   }
 
   private void acceptLoss(Context call) {
-    Later.answer(
+    AsyncReply.answer(
         call,
         store.acceptLoss().exceptionally(StoreRoutes::conflictIfNotWaiting),
         done -> Bodies.write(call, store.status()));

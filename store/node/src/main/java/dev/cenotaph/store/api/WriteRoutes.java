@@ -37,7 +37,7 @@ record WriteRoutes(Requests requests) {
 
   private void submit(Context context, Named named, @Nullable Value value) {
     Write write = new Write(0, named.subject(), named.generation(), named.key(), value);
-    Later.answer(
+    AsyncReply.answer(
         context,
         SingleWrite.submit(requests, write),
         rejection -> {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What differs between a primary and a replica. See {@link dev.cenotaph.store.Store}. */
 public interface Duty extends Closeable {
   /** The newest session, which is closed while the data folder is being replaced. */
-  Session session();
+  StoreIncarnation session();
 
   /** Why the node cannot serve until an operator acts, if that is so. */
   @Nullable String loss();

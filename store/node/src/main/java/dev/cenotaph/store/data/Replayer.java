@@ -6,7 +6,7 @@ import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.store.log.ChangeSink;
 import dev.cenotaph.store.log.Frame;
-import dev.cenotaph.store.log.Records;
+import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.ValueFiles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ public final class Replayer {
     }
     List<Change> changes = new ArrayList<>();
     for (Frame frame : frames) {
-      Records.decode(frame, files, changes);
+      RecordCodec.decode(frame, files, changes);
     }
     List<Claim> claims = new ArrayList<>(changes.size());
     long bytes = 0;

@@ -25,7 +25,7 @@ final class Appender implements Closeable {
 
   private static final long BUSY_BYTES_PER_S = 8 << 20;
 
-  private final Segments segments;
+  private final SegmentIndex segments;
   private final long maxSegmentBytes;
   private final ThreadLoop preparer = new ThreadLoop("log-prepare");
   private final AtomicReference<@Nullable SegmentFile> spare = new AtomicReference<>();
@@ -37,7 +37,7 @@ final class Appender implements Closeable {
   private long rolledAtNanos = System.nanoTime();
   private long offset;
 
-  Appender(Segments segments, Segments.Tail tail, long maxSegmentBytes) throws IOException {
+  Appender(SegmentIndex segments, SegmentIndex.Tail tail, long maxSegmentBytes) throws IOException {
     this.segments = segments;
     this.maxSegmentBytes = maxSegmentBytes;
     file = segments.cutAt(tail);

@@ -91,7 +91,7 @@ final class GroupCommit implements Closeable {
       if (out.getTotalBytesWritten() >= FRAME_BYTES) {
         commit();
       }
-      changes.add(Records.encode(append.record(i, offset + 1), offset, out, files));
+      changes.add(RecordCodec.encode(append.record(i, offset + 1), offset, out, files));
       offset++;
     }
     encoded.add(append);

@@ -16,7 +16,7 @@ import java.util.Set;
 final class LogPurge {
   private static final int BYTES_PER_SYNC = 4 << 20;
 
-  private final Segments segments;
+  private final SegmentIndex segments;
   private final Appender appender;
   private final ValueFiles files;
   private final Tombstones tombstones;
@@ -28,7 +28,7 @@ final class LogPurge {
   }
 
   LogPurge(
-      Segments segments,
+      SegmentIndex segments,
       Appender appender,
       ValueFiles files,
       Tombstones tombstones,
@@ -67,7 +67,8 @@ final class LogPurge {
     long last = Math.min(segments.nextStart(after), through);
     Set<Long> needed = new HashSet<>();
     boolean clean =
-        read(sequence, after, last, frame -> Records.without(frame, tombstones, needed) == null);
+        read(
+            sequence, after, last, frame -> RecordCodec.without(frame, tombstones, needed) == null);
     if (!clean) {
       needed.clear();
       rewrite(sequence, after, last, needed);
@@ -88,7 +89,8 @@ final class LogPurge {
           after,
           end,
           frame -> {
-            Frame kept = frame.last() > last ? null : Records.without(frame, tombstones, needed);
+            Frame kept =
+                frame.last() > last ? null : RecordCodec.without(frame, tombstones, needed);
             long before = copy.size();
             // Small steps keep the disk's queue short for the syncs that clients wait on.
             if (copy.append(kept == null ? frame : kept) / BYTES_PER_SYNC

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogReader implements Closeable {
   private static final int BATCH_BYTES = 512 << 10;
 
-  private final Segments segments;
+  private final SegmentIndex segments;
   private final LongSupplier durableOffset;
   private long after;
   private long end;
@@ -21,7 +21,7 @@ public final class LogReader implements Closeable {
   private int revision;
   private long position;
 
-  LogReader(Segments segments, LongSupplier durableOffset, long after) {
+  LogReader(SegmentIndex segments, LongSupplier durableOffset, long after) {
     this.segments = segments;
     this.durableOffset = durableOffset;
     this.after = after;

@@ -29,8 +29,8 @@ public final class WriteLog implements Closeable {
   }
 
   private final Path folder;
-  private final Segments segments;
-  private final Segments.Tail tail;
+  private final SegmentIndex segments;
+  private final SegmentIndex.Tail tail;
   private final ValueFiles files;
   private volatile History history;
   private volatile @Nullable GroupCommit writer;
@@ -43,7 +43,7 @@ public final class WriteLog implements Closeable {
       throw new LogDamagedException(folder.resolve(History.FILE) + " is missing");
     }
     history = History.read(folder);
-    segments = new Segments(folder, history.logId());
+    segments = new SegmentIndex(folder, history.logId());
     tail = segments.load(history.epochs().get(0).after());
     files = new ValueFiles(folder.resolve("values"));
   }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Sends one replica the log, as it lies in the files. It polls, so the write path does nothing for
  * replicas, and a slow one holds no memory here.
  */
-record LogFeed(Term term, WriteLog log, Outbound<LogPiece> out) {
+record LogFeed(PrimaryIncarnation term, WriteLog log, Outbound<LogPiece> out) {
   private static final Duration POLL = Duration.ofMillis(25);
   private static final int POLLS_PER_HEARTBEAT = 20;
 

@@ -11,7 +11,7 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Duty;
 import dev.cenotaph.store.data.Parts;
-import dev.cenotaph.store.data.Session;
+import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.WriteLog;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -25,16 +25,16 @@ public final class Primary implements Duty {
   private final Parts parts;
   private final WriteChecks checks;
   private final Acks acks = new Acks();
-  private volatile Term term;
+  private volatile PrimaryIncarnation term;
 
   public Primary(Parts parts) throws IOException {
     this.parts = parts;
     checks = new WriteChecks(parts.identity());
-    term = new Term(parts);
+    term = new PrimaryIncarnation(parts);
   }
 
   @Override
-  public Session session() {
+  public StoreIncarnation session() {
     return term.session();
   }
 
@@ -45,7 +45,7 @@ public final class Primary implements Duty {
 
   @Override
   public void write(List<Write> writes, Outcomes outcomes) {
-    Term now = term;
+    PrimaryIncarnation now = term;
     WriteLog log = now.soundLog();
     Answers answers = new Answers(outcomes);
     List<Write> sound = checks.sound(writes, answers);
@@ -61,7 +61,7 @@ public final class Primary implements Duty {
 
   @Override
   public CompletableFuture<Void> ack(List<Long> jobIds) {
-    Term now = term;
+    PrimaryIncarnation now = term;
     WriteLog log = now.soundLog();
     return log == null || !now.session().opened()
         ? CompletableFuture.failedFuture(
@@ -69,7 +69,7 @@ public final class Primary implements Duty {
         : acks.log(jobIds, log);
   }
 
-  private static String whyOut(Term term) {
+  private static String whyOut(PrimaryIncarnation term) {
     return Objects.requireNonNullElse(term.loss(), "The node is starting or stopping");
   }
 
@@ -79,7 +79,7 @@ public final class Primary implements Duty {
     try {
       term.close();
       Recovery.restartHistory(parts);
-      term = new Term(parts);
+      term = new PrimaryIncarnation(parts);
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot start a new log", e);
     }
@@ -95,7 +95,7 @@ public final class Primary implements Duty {
 
   @Override
   public StoreStatus status() {
-    Term now = term;
+    PrimaryIncarnation now = term;
     WriteLog log = now.soundLog();
     long applied = now.session().applier().offset();
     return new StoreStatus(

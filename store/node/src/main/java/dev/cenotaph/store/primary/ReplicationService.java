@@ -31,14 +31,14 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   private static final int MAX_CALLS = 64;
 
   private final Parts parts;
-  private final Supplier<Term> terms;
+  private final Supplier<PrimaryIncarnation> terms;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
   private interface Sender<T> {
-    void send(Term term, WriteLog log, Outbound<T> out) throws IOException;
+    void send(PrimaryIncarnation term, WriteLog log, Outbound<T> out) throws IOException;
   }
 
-  ReplicationService(Parts parts, Supplier<Term> terms) {
+  ReplicationService(Parts parts, Supplier<PrimaryIncarnation> terms) {
     this.parts = parts;
     this.terms = terms;
   }
@@ -88,7 +88,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
   private <T> void serve(StreamObserver<T> stream, Sender<T> sender) {
     requireOwnReplica();
-    Term term = terms.get();
+    PrimaryIncarnation term = terms.get();
     WriteLog log = term.soundLog();
     // Until it has opened, a primary may yet find that its log is not to be trusted.
     if (log == null || !term.session().opened()) {

@@ -2,7 +2,7 @@ package dev.cenotaph.store.primary;
 
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Parts;
-import dev.cenotaph.store.data.Session;
+import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +14,7 @@ final class Retention {
 
   private Retention() {}
 
-  static void enforce(Parts parts, Session session, WriteLog log) throws IOException {
+  static void enforce(Parts parts, StoreIncarnation session, WriteLog log) throws IOException {
     List<Backup> usable =
         parts.backups().all().stream()
             .filter(backup -> log.fit(backup.marker()) == WriteLog.Fit.FOLLOWS)

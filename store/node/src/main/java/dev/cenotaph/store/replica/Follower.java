@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
-import dev.cenotaph.store.data.Session;
+import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.ValueFiles;
@@ -45,7 +45,7 @@ final class Follower implements Closeable {
   private static final Duration SLOW_RETRY = Duration.ofSeconds(5);
 
   private final Parts parts;
-  private final Session session;
+  private final StoreIncarnation session;
   private final ValueFiles files;
   private final ManagedChannel channel;
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -58,7 +58,7 @@ final class Follower implements Closeable {
   Follower(Parts parts) throws IOException {
     this.parts = parts;
     files = new ValueFiles(parts.layout().log().resolve("received"));
-    session = new Session(parts, new ReceivedTrail(files, parts.data()));
+    session = new StoreIncarnation(parts, new ReceivedTrail(files, parts.data()));
     String store = Objects.requireNonNull(parts.identity().store().primary());
     var primary = parts.config().cluster().nodesOf(store).get(parts.identity().shard());
     channel = Channels.peer(parts.config(), primary.rpc());
@@ -66,7 +66,7 @@ final class Follower implements Closeable {
     thread.start();
   }
 
-  Session session() {
+  StoreIncarnation session() {
     return session;
   }
 

@@ -11,7 +11,7 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Duty;
 import dev.cenotaph.store.data.Parts;
-import dev.cenotaph.store.data.Session;
+import dev.cenotaph.store.data.StoreIncarnation;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +61,7 @@ public final class Replica implements Duty {
   }
 
   @Override
-  public Session session() {
+  public StoreIncarnation session() {
     return follower.session();
   }
 
@@ -95,7 +95,7 @@ public final class Replica implements Duty {
       swapInSeed();
     }
     follower.tidy();
-    Session session = follower.session();
+    StoreIncarnation session = follower.session();
     if (!session.opened()) {
       if (reached != NEVER
           && session.checkpointOffset() >= reached

@@ -308,7 +308,7 @@ class WriteLogTest {
     try (LogReader reader = log.readAfter(after)) {
       for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
         for (Frame frame : frames) {
-          Records.decode(frame, log.valueFiles(), changes);
+          RecordCodec.decode(frame, log.valueFiles(), changes);
         }
       }
     }

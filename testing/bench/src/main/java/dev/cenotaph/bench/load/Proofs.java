@@ -6,9 +6,9 @@ import dev.cenotaph.bench.history.Event.Certified;
 import dev.cenotaph.bench.history.Event.Sealed;
 import dev.cenotaph.bench.load.ErasureTraffic.Erasure;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
-import dev.cenotaph.proof.Kind;
 import dev.cenotaph.proof.NotProvenException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,7 +39,7 @@ public record Proofs(Run run, Operator operator, Consumer<String> log) {
     String name = run.names.subject(subject);
     byte[] document = operator.firstCertificate(name);
     try {
-      JsonNode says = keys().verify(document, Kind.CERTIFICATE);
+      JsonNode says = keys().verify(document, DocumentType.CERTIFICATE);
       return new Certified(
           subject,
           says.path("subject").asText().equals(name),

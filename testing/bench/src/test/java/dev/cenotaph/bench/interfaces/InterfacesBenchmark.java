@@ -13,7 +13,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Loads a default cluster, then times what users do besides writing through the Java client. */
-@Command(name = "testing/bench/interfaces", showDefaultValues = true, mixinStandardHelpOptions = true)
+@Command(
+    name = "testing/bench/interfaces",
+    showDefaultValues = true,
+    mixinStandardHelpOptions = true)
 public final class InterfacesBenchmark implements Callable<Integer> {
   @Option(names = "--program", hidden = true)
   private Path program = Path.of("bin/cenotaph");

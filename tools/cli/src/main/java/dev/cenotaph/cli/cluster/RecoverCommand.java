@@ -4,7 +4,7 @@ import dev.cenotaph.authority.recovery.AuthorityRecovery;
 import dev.cenotaph.authority.recovery.RecoveryRefusedException;
 import dev.cenotaph.authority.recovery.Report;
 import dev.cenotaph.cli.remote.Failure;
-import dev.cenotaph.http.SavedRoll;
+import dev.cenotaph.http.SavedTokens;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -69,7 +69,7 @@ public class RecoverCommand extends NodeCommand {
 
   /** The name for the audit log. No node that could check the token is serving. */
   final String operator(NodeConfig config) {
-    return SavedRoll.load(config)
+    return SavedTokens.load(config)
         .authenticate("Bearer " + token(clusterFile()))
         .filter(grant -> grant.role() == Role.OPERATOR)
         .map(Grant::name)

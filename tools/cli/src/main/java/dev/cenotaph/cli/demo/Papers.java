@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.ProofCalls;
 import dev.cenotaph.proof.CertificateWords;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
-import dev.cenotaph.proof.Kind;
 import dev.cenotaph.proof.NotProvenException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +20,7 @@ record Papers(Narrator narrator, HttpApi api) {
     ProofCalls calls = new ProofCalls(api);
     KeyRing keys = KeyRing.fromPem(calls.publicKey());
     byte[] document = calls.certificate(api.erasuresOf(customer.id()).get(0));
-    JsonNode certificate = keys.verify(document, Kind.CERTIFICATE);
+    JsonNode certificate = keys.verify(document, DocumentType.CERTIFICATE);
     CertificateWords words = new CertificateWords(certificate);
     narrator.say("%s", words.summary());
     narrator.say(
@@ -48,7 +48,7 @@ record Papers(Narrator narrator, HttpApi api) {
 
   private static boolean isRejected(KeyRing keys, byte[] certificate) {
     try {
-      keys.verify(certificate, Kind.CERTIFICATE);
+      keys.verify(certificate, DocumentType.CERTIFICATE);
       return false;
     } catch (NotProvenException e) {
       return true;

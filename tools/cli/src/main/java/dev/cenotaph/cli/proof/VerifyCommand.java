@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.proof.CertificateWords;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
-import dev.cenotaph.proof.Kind;
 import dev.cenotaph.proof.NotProvenException;
 import dev.cenotaph.protocol.Json;
 import java.io.BufferedInputStream;
@@ -85,9 +85,9 @@ public final class VerifyCommand implements Callable<Integer> {
       return checkExport(in, keys);
     }
     checkArgument(earlier == null, "--extends is for an audit export, and %s is not one", file);
-    JsonNode document = keys.verify(whole(in), Kind.CERTIFICATE, Kind.CHECKPOINT);
+    JsonNode document = keys.verify(whole(in), DocumentType.CERTIFICATE, DocumentType.CHECKPOINT);
     String type = document.path("type").asText();
-    if (type.equals(Kind.CHECKPOINT.type)) {
+    if (type.equals(DocumentType.CHECKPOINT.type)) {
       String text = "Valid checkpoint %s, made at %s. It is not a certificate.";
       return new Verdict(
           true, type, text.formatted(document.path("checkpoint"), document.path("at").asText()));
@@ -116,7 +116,7 @@ public final class VerifyCommand implements Callable<Integer> {
     long after = header.path("after").path("checkpoint").asLong();
     return new Verdict(
         true,
-        Kind.AUDIT_EXPORT.type,
+        DocumentType.AUDIT_EXPORT.type,
         "Valid audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change."
             .formatted(
                 header.path("at").asText(),

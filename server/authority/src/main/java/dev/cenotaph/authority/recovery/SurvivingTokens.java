@@ -5,13 +5,13 @@ import static java.util.stream.Collectors.toSet;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.TokenChange;
-import dev.cenotaph.http.SavedRoll;
+import dev.cenotaph.http.SavedTokens;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
-import dev.cenotaph.protocol.v1.Roll;
 import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
 import java.util.List;
 import java.util.Set;
 
@@ -19,13 +19,13 @@ import java.util.Set;
  * What all surviving copies of the roll of tokens say together. It may only take away: a token that
  * the recovered state lacks is not brought back, since any store could have made it up.
  */
-final class Rolls {
+final class SurvivingTokens {
   private final List<Token> configured;
   private final List<Token> heard;
 
-  Rolls(NodeConfig config, List<Image> images, List<StoreCopy> stores) {
+  SurvivingTokens(NodeConfig config, List<Image> images, List<StoreCopy> stores) {
     configured = config.grants().stream().map(Grant::toMessage).toList();
-    Grants all = SavedRoll.load(config);
+    Grants all = SavedTokens.load(config);
     images.forEach(image -> all.learn(roll(image)));
     stores.forEach(store -> all.learn(store.status().getRoll()));
     heard = all.roll().getTokensList();
@@ -67,7 +67,7 @@ final class Rolls {
     }
   }
 
-  private static Roll roll(Image image) {
+  private static TokenList roll(Image image) {
     return image.view().controls().saved().getRoll();
   }
 

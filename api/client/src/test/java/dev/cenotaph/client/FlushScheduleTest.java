@@ -6,16 +6,17 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
-class BeatTest {
+class FlushScheduleTest {
   private static final Duration LINGER = Duration.ofMillis(8);
   private static final Instant NOW = Instant.parse("2030-01-31T12:00:00.0001Z");
 
-  private final Beat beat = new Beat("ledger-0", LINGER);
+  private final FlushSchedule beat = new FlushSchedule("ledger-0", LINGER);
 
   @Test
   void clientsOfOneNodeShareItsMomentsAndItsSiblingHasOthers() {
-    assertThat(new Beat("ledger-0", LINGER).untilNext(NOW)).isEqualTo(beat.untilNext(NOW));
-    assertThat(new Beat("ledger-1", LINGER).untilNext(NOW)).isNotEqualTo(beat.untilNext(NOW));
+    assertThat(new FlushSchedule("ledger-0", LINGER).untilNext(NOW)).isEqualTo(beat.untilNext(NOW));
+    assertThat(new FlushSchedule("ledger-1", LINGER).untilNext(NOW))
+        .isNotEqualTo(beat.untilNext(NOW));
   }
 
   @Test

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A write every 2 ms, with the authority a round trip of 4 ms away. */
-class OverdueTest extends Scenario {
+class HedgeTimerTest extends Scenario {
   private static final int MAJORITY = 2;
 
   @BeforeEach

@@ -4,7 +4,7 @@ package dev.cenotaph.participant;
  * Tells a late round from one that is only on its way. Across a network rounds overlap, so an
  * unpassed one is no sign of a slow member. It times one round at a time. Gate loop only.
  */
-final class Overdue {
+final class HedgeTimer {
   private static final int TIMES_THE_USUAL = 3;
   private static final int SMOOTHING = 16;
 
@@ -17,7 +17,7 @@ final class Overdue {
   private long timedAt;
 
   /** A round that has been out for {@code longestNanos} is late, whatever is usual. */
-  Overdue(long longestNanos) {
+  HedgeTimer(long longestNanos) {
     this.longestNanos = longestNanos;
   }
 

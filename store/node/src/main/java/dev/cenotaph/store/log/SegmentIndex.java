@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** Which segment file holds which offsets. Thread-safe. */
-final class Segments {
+final class SegmentIndex {
   /**
    * Where the sound frames end.
    *
@@ -35,7 +35,7 @@ final class Segments {
   /** Each segment's sequence number, by the offset that its first frame comes after. */
   private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
 
-  Segments(Path folder, long logId) {
+  SegmentIndex(Path folder, long logId) {
     this.folder = folder;
     this.logId = logId;
   }

@@ -6,14 +6,14 @@ import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.v1.Roll;
+import dev.cenotaph.protocol.v1.TokenList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 
 /** A node's own copy of the roll of tokens, so that a restart forgets no revocation. */
-public final class SavedRoll {
+public final class SavedTokens {
   private static final int FORMAT = 1;
 
   private record Contents(int format, String rollBase64) {
@@ -22,19 +22,19 @@ public final class SavedRoll {
     }
   }
 
-  private SavedRoll() {}
+  private SavedTokens() {}
 
   /** The node's configured tokens, and all that it has heard of since. */
   public static Grants load(NodeConfig config) {
     Grants grants = new Grants(config.grants(), config.self().store());
     if (Files.exists(file(config))) {
       byte[] roll = Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);
-      grants.learn(Io.call(() -> Roll.parseFrom(roll)));
+      grants.learn(Io.call(() -> TokenList.parseFrom(roll)));
     }
     return grants;
   }
 
-  static void save(NodeConfig config, Roll roll) throws IOException {
+  static void save(NodeConfig config, TokenList roll) throws IOException {
     Contents contents =
         new Contents(FORMAT, Base64.getEncoder().encodeToString(roll.toByteArray()));
     DurableFiles.createFolder(file(config).resolveSibling(""));

@@ -16,7 +16,7 @@ import java.nio.ByteBuffer;
  * rest, its length, the offset, the generation, the lengths of subject and key, and then the
  * subject, key and value.
  */
-final class Records {
+final class RecordReader {
   private static final int LENGTH_AT = 4;
   private static final int OFFSET_AT = 8;
   private static final int GENERATION_AT = 16;
@@ -40,7 +40,7 @@ final class Records {
   /** Where the current record is in the window. */
   private int at;
 
-  Records(SharedFile file, int end, int windowBytes) {
+  RecordReader(SharedFile file, int end, int windowBytes) {
     this.file = file;
     this.end = end;
     this.windowBytes = windowBytes;
@@ -58,7 +58,7 @@ final class Records {
   }
 
   /** Makes the record at this position the current one, and checks it. */
-  Records moveTo(int position) throws IOException {
+  RecordReader moveTo(int position) throws IOException {
     load(position, HEADER_BYTES);
     load(position, length());
     if (window.getInt(at) != SharedFile.checksum(window, at + LENGTH_AT, at + length())) {

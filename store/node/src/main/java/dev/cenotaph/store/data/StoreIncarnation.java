@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One opening of the data folder: its engine, and the incarnation that answers for it. Replacing
  * the data takes a new session, because the authority must hear that its progress was rewound.
  */
-public final class Session implements Closeable {
+public final class StoreIncarnation implements Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
   private static final int READERS = Math.min(8, 2 * Runtime.getRuntime().availableProcessors());
 
@@ -46,7 +46,8 @@ public final class Session implements Closeable {
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
 
   /** This kind of pool wakes the thread that ran last, whose caches are the warmest. */
-  private final ExecutorService readers = new ForkJoinPool(READERS, Session::reader, null, true);
+  private final ExecutorService readers =
+      new ForkJoinPool(READERS, StoreIncarnation::reader, null, true);
 
   private final Map<Long, CompletableFuture<?>> reading = new ConcurrentHashMap<>();
   private final AtomicLong readCount = new AtomicLong();
@@ -54,14 +55,14 @@ public final class Session implements Closeable {
   private final Applier applier;
   private final Fencing fencing;
   private final Replayer replayer;
-  private final SessionPurger purger;
+  private final IncarnationPurger purger;
   private volatile long epochId;
   private volatile boolean opened;
   private volatile boolean closed;
   private volatile long checkpointNanos = System.nanoTime();
   private volatile double dueShare = drawDueShare();
 
-  public Session(Parts parts, Trail trail) throws IOException {
+  public StoreIncarnation(Parts parts, Trail trail) throws IOException {
     this.parts = parts;
     engine = parts.openEngine();
     RowEngine rows = engine.rows();
@@ -73,7 +74,7 @@ public final class Session implements Closeable {
             : null;
     applier = new Applier(rows, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = parts.layout();
-    purger = new SessionPurger(this, engine, trail, parts.data());
+    purger = new IncarnationPurger(this, engine, trail, parts.data());
     var custody = new Custody(engine.rawScan(), purger, parts.backups());
     fencing =
         parts
@@ -238,7 +239,7 @@ public final class Session implements Closeable {
     engineLoop.close();
     readers.shutdown();
     Uninterruptibles.awaitTerminationUninterruptibly(readers);
-    reading.values().forEach(Session::abandon);
+    reading.values().forEach(StoreIncarnation::abandon);
     checkpoint();
     engine.close();
   }

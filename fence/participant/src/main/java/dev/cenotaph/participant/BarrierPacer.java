@@ -13,7 +13,7 @@ import java.time.Duration;
  * together, on a beat, and one round then serves them all unless it leaves with the first of them
  * or a read has just taken its turn.
  */
-final class Rhythm {
+final class BarrierPacer {
   private static final long SHARING_MEMORY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A lone caller gains nothing by waiting, so its rounds may come this many times as often. */
@@ -35,7 +35,7 @@ final class Rhythm {
   private long burstsUntil;
   private long roundAt;
 
-  Rhythm(Loop loop, Duration interval) {
+  BarrierPacer(Loop loop, Duration interval) {
     this.loop = loop;
     intervalNanos = interval.toNanos();
     allowedAt = loop.nanos();

@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One incarnation: an open store, and the participant around it. */
-final class Session implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+final class AgentIncarnation implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentIncarnation.class);
 
   private final Closer parts = Closer.create();
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
@@ -34,7 +34,7 @@ final class Session implements Closeable {
   private final Participant participant;
 
   /** Takes charge of the store. */
-  Session(Node node, ExternalStore store) {
+  AgentIncarnation(Node node, ExternalStore store) {
     this.store = store;
     NodeConfig.Folders folders = requireNonNull(node.config().folders());
     parts.register(engineLoop::close);

@@ -21,7 +21,7 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.util.SizeInBytes;
 
 /** The files of a group's Raft log, while no server uses them. */
-record Segments(Path groupFolder) {
+record RaftLogFiles(Path groupFolder) {
   private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(2L * Group.COMMAND_BYTES);
 
   /** Oldest first. */
@@ -74,7 +74,7 @@ record Segments(Path groupFolder) {
       }
     } else {
       try (FileChannel file = FileChannel.open(open.getPath(), WRITE)) {
-        long whole = entries.stream().mapToLong(Segments::storedBytes).sum();
+        long whole = entries.stream().mapToLong(RaftLogFiles::storedBytes).sum();
         file.truncate(SegmentedRaftLogFormat.getHeaderLength() + whole).force(true);
       }
     }

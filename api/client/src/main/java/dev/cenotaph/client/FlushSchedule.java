@@ -12,7 +12,7 @@ import java.time.Instant;
  *
  * <p>The beat is once a linger, and twice while the node answers quickly. Not thread-safe.
  */
-final class Beat {
+final class FlushSchedule {
   private static final int LANES = 8;
 
   /** Keeps a store's shards, whose names hash to neighbours, in lanes far apart. */
@@ -29,7 +29,7 @@ final class Beat {
   private long answerNanos;
   private volatile boolean quick;
 
-  Beat(String node, Duration linger) {
+  FlushSchedule(String node, Duration linger) {
     lingerNanos = linger.toNanos();
     phaseNanos = lingerNanos / LANES * Math.floorMod(node.hashCode() * LANE_STRIDE, LANES);
     answerNanos = lingerNanos;

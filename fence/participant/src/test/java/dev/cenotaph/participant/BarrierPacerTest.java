@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class RhythmTest extends Scenario {
+class BarrierPacerTest extends Scenario {
   @Test
   void aReadBetweenBurstsSharesTheNextWritesRound() {
     burst();

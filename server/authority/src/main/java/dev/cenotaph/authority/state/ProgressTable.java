@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * and a position. A record that covers a range is keyed by the range's last position, so the first
  * key at or above a position is the one that covers it.
  */
-final class Records {
+final class ProgressTable {
   private static final byte INTENT = 'i';
   private static final byte REPORT = 'r';
   private static final byte VERIFICATION = 'v';
@@ -32,7 +32,7 @@ final class Records {
 
   private final Table table;
 
-  Records(Table table) {
+  ProgressTable(Table table) {
     this.table = table;
   }
 

@@ -5,7 +5,7 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
-import dev.cenotaph.store.data.Session;
+import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogReader;
@@ -25,17 +25,17 @@ import org.slf4j.LoggerFactory;
  * A primary's session together with its log. It rolls forward and then opens, or else finds that
  * writes are lost and stays out. Even then it sweeps and confirms erasures.
  */
-final class Term implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+final class PrimaryIncarnation implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(PrimaryIncarnation.class);
   private static final Duration POLL = Duration.ofMillis(5);
 
-  private final Session session;
+  private final StoreIncarnation session;
   private final @Nullable WriteLog log;
   private final Thread roller = new Thread(this::rollForward, "roll-forward");
   private volatile @Nullable String loss;
   private volatile boolean closed;
 
-  Term(Parts parts) throws IOException {
+  PrimaryIncarnation(Parts parts) throws IOException {
     Recovery.Result recovered = Recovery.recover(parts);
     log = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     if (recovered instanceof Recovery.Lost lost) {
@@ -46,7 +46,7 @@ final class Term implements Closeable {
       log.timeSyncs(parts.logSyncNanos());
       log.begin(this::apply, parts.tuning().segmentBytes());
     }
-    session = new Session(parts, new LogTrail(parts, this::soundLog));
+    session = new StoreIncarnation(parts, new LogTrail(parts, this::soundLog));
     if (log != null) {
       roller.setDaemon(true);
       roller.start();
@@ -57,7 +57,7 @@ final class Term implements Closeable {
     return session.applier().apply(changes, through);
   }
 
-  Session session() {
+  StoreIncarnation session() {
     return session;
   }
 

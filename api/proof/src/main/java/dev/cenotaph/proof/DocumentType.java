@@ -1,7 +1,7 @@
 package dev.cenotaph.proof;
 
 /** What a signed document is. Its type is signed too, so that none can pass for another. */
-public enum Kind {
+public enum DocumentType {
   CERTIFICATE("cenotaph.certificate"),
   CHECKPOINT("cenotaph.checkpoint"),
   AUDIT_EXPORT("cenotaph.audit_export");
@@ -11,7 +11,7 @@ public enum Kind {
 
   public final String type;
 
-  Kind(String type) {
+  DocumentType(String type) {
     this.type = type;
   }
 }

@@ -32,7 +32,7 @@ import java.util.function.Predicate;
  * The log's folder: appends to the last segment, seals full ones in the background, and saves the
  * manifest. It opens exactly as the last manifest left it.
  */
-final class Segments implements Closeable {
+final class SegmentFolder implements Closeable {
   private static final int MAX_BYTES = 256 << 20;
 
   /** A snapshot seals a larger last segment, to link it instead of copying it. */
@@ -41,7 +41,7 @@ final class Segments implements Closeable {
   private final Path folder;
   private final int maxRows;
   private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
-  private final ByteBuffer unwritten = ByteBuffer.allocateDirect(2 * Records.MAX_BYTES);
+  private final ByteBuffer unwritten = ByteBuffer.allocateDirect(2 * RecordReader.MAX_BYTES);
   private final AtomicBoolean syncing = new AtomicBoolean();
   private long unsyncedBytes;
   private final Lock writer = new ReentrantLock();
@@ -73,11 +73,11 @@ final class Segments implements Closeable {
     }
   }
 
-  Segments(Path folder, int maxRows) throws IOException {
+  SegmentFolder(Path folder, int maxRows) throws IOException {
     this.folder = folder;
     this.maxRows = maxRows;
     DurableFiles.createFolder(folder);
-    if (MoreFiles.listFiles(folder).stream().allMatch(Segments::isDraft)) {
+    if (MoreFiles.listFiles(folder).stream().allMatch(SegmentFolder::isDraft)) {
       Manifest.write(folder, List.of());
     }
     try {
@@ -106,7 +106,7 @@ final class Segments implements Closeable {
 
   /** Adds a record, which readers see after the next {@link #publish}. */
   void append(Change.Put put) throws IOException {
-    if (unwritten.remaining() < Records.MAX_BYTES) {
+    if (unwritten.remaining() < RecordReader.MAX_BYTES) {
       publish();
     }
     if (all().isEmpty() || isFull(last().next())) {

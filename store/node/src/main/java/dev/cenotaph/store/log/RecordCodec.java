@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * The encoding of a frame's records. Each starts with its type and the distance from the offset
  * before it; numbers are varints, and strings and values are led by their length.
  */
-public final class Records {
+public final class RecordCodec {
   private static final int PUT = 1;
   private static final int PUT_FILE = 2;
   private static final int DELETE = 3;
   private static final int ACK = 4;
 
-  private Records() {}
+  private RecordCodec() {}
 
   /** Encodes one record. A staged value moves into the log, and the result says where it is. */
   static Change encode(Change change, long previous, CodedOutputStream out, ValueFiles files)

@@ -4,7 +4,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.Channels;
-import dev.cenotaph.protocol.v1.Roll;
+import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.TokensGrpc;
 import dev.cenotaph.protocol.v1.WatchTokensRequest;
 import io.grpc.ManagedChannel;
@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a node's {@link Grants} current, with a stream from every authority node. It runs apart
  * from the gate, because a node that cannot serve must still know its operators.
  */
-final class RollFollower implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RollFollower.class);
+final class TokenFollower implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenFollower.class);
   private static final Duration RETRY = Duration.ofMillis(250);
 
   /** How long a store's node waits for a silent authority before it listens regardless. */
@@ -37,9 +37,9 @@ final class RollFollower implements AutoCloseable {
   private final Set<ManagedChannel> answered = new HashSet<>();
   private final Set<ManagedChannel> tried = new HashSet<>();
   private final CompletableFuture<Boolean> current = new CompletableFuture<>();
-  private Roll saved;
+  private TokenList saved;
 
-  RollFollower(NodeConfig config, Grants grants) {
+  TokenFollower(NodeConfig config, Grants grants) {
     this.config = config;
     this.grants = grants;
     saved = grants.roll();
@@ -69,7 +69,7 @@ final class RollFollower implements AutoCloseable {
             request.build(),
             new StreamObserver<>() {
               @Override
-              public void onNext(Roll roll) {
+              public void onNext(TokenList roll) {
                 grants.learn(roll);
                 loop.execute(() -> heard(channel));
               }
@@ -90,10 +90,10 @@ final class RollFollower implements AutoCloseable {
   private void heard(ManagedChannel channel) {
     answered.add(channel);
     noteTried(channel);
-    Roll roll = grants.roll();
+    TokenList roll = grants.roll();
     if (!roll.equals(saved)) {
       try {
-        SavedRoll.save(config, roll);
+        SavedTokens.save(config, roll);
         saved = roll;
       } catch (IOException e) {
         LOG.error("Cannot save the tokens; after a restart they come from the authority alone", e);

@@ -34,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The phases of one run, from set-up to the last look at the cluster. */
-final class Session {
+final class RunPhases {
   private final Run run;
   private final Clients clients;
   private final Site site;
@@ -52,7 +52,7 @@ final class Session {
   private long lastAccepted;
   private long lastStatusUs;
 
-  Session(Run run, Clients clients, Site site, Operator operator, Progress progress) {
+  RunPhases(Run run, Clients clients, Site site, Operator operator, Progress progress) {
     this.run = run;
     this.clients = clients;
     this.site = site;

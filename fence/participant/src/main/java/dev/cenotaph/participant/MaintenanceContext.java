@@ -6,8 +6,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.function.Function;
 
-/** What the parts of a {@link Watch} share. */
-record Post(
+/** What the parts of a {@link Maintenance} share. */
+record MaintenanceContext(
     Identity identity,
     FenceLog fences,
     Barrier barrier,

@@ -10,14 +10,15 @@ import java.io.IOException;
 import java.util.concurrent.CancellationException;
 
 /** Purges one session's engine, and the files that feed it. */
-final class SessionPurger implements Purger {
-  private final Session session;
+final class IncarnationPurger implements Purger {
+  private final StoreIncarnation session;
   private final JournaledEngine engine;
   private final Trail trail;
   private final PurgeMark mark;
   private volatile boolean stopped;
 
-  SessionPurger(Session session, JournaledEngine engine, Trail trail, DataFolder data) {
+  IncarnationPurger(
+      StoreIncarnation session, JournaledEngine engine, Trail trail, DataFolder data) {
     this.session = session;
     this.engine = engine;
     this.trail = trail;

@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * All that a node does for an erasure after confirming it: patrol, recheck, purge, and naming its
  * backups. A store that brings no {@link Custody} only answers rechecks. Gate loop only.
  */
-final class Watch {
+final class Maintenance {
   private record Duties(Patrol patrol, Purging purging, BackupReports backups) {}
 
-  private final Post post;
+  private final MaintenanceContext post;
   private final Rechecks rechecks;
   private final @Nullable Duties duties;
   private boolean restoring;
 
-  Watch(Post post, @Nullable Custody custody, NodeCustody record) {
+  Maintenance(MaintenanceContext post, @Nullable Custody custody, NodeCustody record) {
     this.post = post;
     post.lapses().adopt(record);
     Worker errands = post.newWorker("watch");
