@@ -1,0 +1,27 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Positions;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * An engine that keeps some of an erased subject's rows for a time, hidden from its clients. Its
+ * {@link #sweep} removes those that are due and spares the rest, and its {@link RowScan} neither
+ * reports nor removes a kept row.
+ *
+ * <p>Millions of erasures may wait for years, so the node holds nothing for them. It leaves a
+ * reminder in the store, and sweeps again when that is due. Reminders are in the same durable unit
+ * as the rows, so a restore that brings back a kept row brings back its reminder too.
+ *
+ * <p>These calls are made on the engine loop, and each change is durable when it returns.
+ */
+public interface RetainingEngine extends Engine {
+  /** Sets or replaces the time, in epoch milliseconds, of each erasure's reminder. */
+  void remind(Map<Long, Long> dueAtMsByPosition) throws IOException;
+
+  /** Drops the reminders of these erasures, where they have one. */
+  void dropReminders(Positions positions) throws IOException;
+
+  /** The erasures with the earliest {@code limit} reminders that are due by a time. */
+  Positions due(long throughMs, int limit) throws IOException;
+}
