@@ -98,8 +98,13 @@ class StoreControlsTest {
       assertThat(notes.get("verified_at").isNull()).isTrue();
       assertThat(cli(dir, 2, "store", "add", "notes", "--kind", "blob")).contains("was retired");
 
+      // The API, unlike the command, cannot take a store out of the folder's files.
+      cli(dir, 0, "store", "add", "legacy", "--kind", "key-value");
+      cluster
+          .operate("POST", "/v1/stores/legacy/retire", Map.of("reason", "Switched off"))
+          .expect(200);
       cli(dir, 0, "down");
-      cli(dir, 0, "up");
+      assertThat(cli(dir, 0, "up")).contains("legacy is retired");
       assertThat(cluster.awaitComplete(cluster.erase("cy")).get("stores").fieldNames())
           .toIterable()
           .containsExactly("copy", "ledger", "second");

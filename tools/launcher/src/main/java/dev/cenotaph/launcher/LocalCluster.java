@@ -11,10 +11,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and stops the processes of a cluster on this machine. Each is a detached JVM on this JVM's
@@ -78,16 +84,27 @@ public final class LocalCluster {
     return nodes.values().asList();
   }
 
-  /**
-   * Starts every node that is not running, and returns when all serve. If that fails, or this JVM
-   * is told to end meanwhile, the nodes that it started are killed.
-   */
+  /** {@link #up(Supplier)}, for a cluster in which no store is retired. */
   public void up() throws IOException {
+    up(Set::of);
+  }
+
+  /**
+   * Starts every node that is not running, and then does {@link #awaitAllReady}. If a node stops,
+   * or this JVM is told to end meanwhile, the nodes that it started are killed. A node that merely
+   * does not serve in time is no reason to stop those that do.
+   */
+  public void up(Supplier<Set<String>> retiredStores) throws IOException {
     try (Startup startup = new Startup()) {
       for (LocalNode node : nodes()) {
         startup.start(node);
       }
-      awaitAllReady();
+      try {
+        awaitAllReady(retiredStores);
+      } catch (NotReadyException late) {
+        startup.succeed();
+        throw late;
+      }
       startup.succeed();
     }
   }
@@ -103,8 +120,22 @@ public final class LocalCluster {
     await(nodes(), LocalNode::isListening);
   }
 
-  public void awaitAllReady() throws IOException {
-    await(nodes(), LocalNode::isReady);
+  /**
+   * Returns when every node serves, but for those of retired stores, which never will and are
+   * stopped. It asks for {@code retiredStores} once the authority serves.
+   */
+  public void awaitAllReady(Supplier<Set<String>> retiredStores) throws IOException {
+    await(nodes(), node -> storeOf(node) != null || node.isReady());
+    Set<String> retired = new HashSet<>(retiredStores.get());
+    Map<Boolean, List<LocalNode>> byRetirement =
+        nodes().stream()
+            .collect(Collectors.partitioningBy(node -> retired.contains(storeOf(node))));
+    stop(Objects.requireNonNull(byRetirement.get(true)));
+    await(Objects.requireNonNull(byRetirement.get(false)), LocalNode::isReady);
+  }
+
+  private @Nullable String storeOf(LocalNode node) {
+    return layout.spec(node.name()).store();
   }
 
   /** Waits until the node serves. If it dies or never does, throws with its last words. */
@@ -124,20 +155,30 @@ public final class LocalCluster {
       }
       for (LocalNode node : nodes) {
         if (!node.isRunning()) {
-          throw failure(node, "stopped");
+          throw new IOException(failure(node, "stopped"));
         }
       }
       if (waited.elapsed().compareTo(READY_TIMEOUT) > 0) {
-        throw failure(waiting.get(0), "was not ready after " + READY_TIMEOUT.toSeconds() + " s");
+        throw new NotReadyException(
+            failure(
+                waiting.get(0),
+                "was not ready after "
+                    + READY_TIMEOUT.toSeconds()
+                    + " s; every node is still running"));
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
   }
 
-  private static IOException failure(LocalNode node, String what) throws IOException {
-    return new IOException(
-        "%s %s. The end of %s:%n%s"
-            .formatted(node.name(), what, node.folder().messages(), node.lastWords()));
+  private static final class NotReadyException extends IOException {
+    NotReadyException(String message) {
+      super(message);
+    }
+  }
+
+  private static String failure(LocalNode node, String what) throws IOException {
+    return "%s %s. The end of %s:%n%s"
+        .formatted(node.name(), what, node.folder().messages(), node.lastWords());
   }
 
   /** Asks one node to stop, and kills it if it has not within 15 s. */
@@ -157,7 +198,7 @@ public final class LocalCluster {
 
   /** Stops every node: the stores first, so that they can still reach the authority as they end. */
   public void down() {
-    stop(nodes().stream().filter(node -> layout.spec(node.name()).store() != null).toList());
+    stop(nodes().stream().filter(node -> storeOf(node) != null).toList());
     stop(nodes());
   }
 

@@ -3,15 +3,19 @@ package dev.cenotaph.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,16 +65,42 @@ public final class UpCommand extends ClusterCommand {
             : Layout.create(
                 dir, new Plan(topology, Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE)));
     LocalCluster cluster = LocalCluster.of(layout);
-    cluster.up();
+    cluster.up(this::retiredStores);
     Result result =
         new Result(
             Layout.clusterFile(layout.dir()).toString(),
-            cluster.nodes().size(),
+            (int) cluster.nodes().stream().filter(LocalNode::isRunning).count(),
             layout.cluster().map().authority().get(0).http());
     print(
         result,
         "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s%s"
             .formatted(result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
+  }
+
+  /** A store that was retired in the console or the API is still in this folder's files. */
+  private Set<String> retiredStores() {
+    Set<String> retired = new TreeSet<>();
+    try {
+      httpApi()
+          .list(
+              "/v1/stores",
+              Long.MAX_VALUE,
+              store -> {
+                if (store.hasNonNull("retired_at")) {
+                  retired.add(store.path("name").asText());
+                }
+              });
+    } catch (Failure | IOException | IllegalArgumentException e) {
+      progress()
+          .println(
+              "Waiting for every store, since the authority did not say which are retired: "
+                  + e.getMessage());
+    }
+    clusterFile().stores().stream()
+        .map(StoreSpec::name)
+        .filter(retired::contains)
+        .forEach(store -> progress().println(store + " is retired, so its nodes stay stopped."));
+    return retired;
   }
 
   private static String agents(Layout layout) {
@@ -90,9 +120,9 @@ public final class UpCommand extends ClusterCommand {
     LocalCluster host = localCluster();
     host.startAll();
     if (waitUntilReady) {
-      host.awaitAllReady();
+      host.awaitAllReady(this::retiredStores);
     }
-    for (LocalNode node : host.nodes()) {
+    for (LocalNode node : host.nodes().stream().filter(LocalNode::isRunning).toList()) {
       boolean serving = node.isReady();
       print(
           new Started(node.name(), serving),

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class Stage {
     for (LocalNode node : cluster().nodes()) {
       start(node.name());
     }
-    cluster().awaitAllReady();
+    cluster().awaitAllReady(Set::of);
     return cluster().layout();
   }
 
