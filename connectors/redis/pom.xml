@@ -10,6 +10,10 @@
   <artifactId>cenotaph-redis</artifactId>
   <description>Redis or Valkey as a store: the library for apps, and the agent</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>

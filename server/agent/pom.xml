@@ -10,6 +10,10 @@
   <artifactId>cenotaph-agent</artifactId>
   <description>The process that stands beside an external store</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>
