@@ -150,6 +150,7 @@ paths:
                 subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
                 ticket: {type: string}
                 due_at: {type: string, format: date-time}
+                skip_reopened: {type: boolean, description: "Leave alone the subjects that were reopened after an earlier erasure, as for a list that may be old"}
       responses:
         "202":
           description: All are acknowledged
@@ -163,7 +164,7 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
                   next: {type: [string, "null"]}
         "207":
-          description: Some are held
+          description: "Some are held, or were skipped as reopened"
           content:
             application/json:
               schema:
@@ -783,6 +784,8 @@ paths:
       tags: [authority]
       summary: "Find the subjects in a file, erasing nothing"
       security: [{token: [operator]}]
+      parameters:
+        - {name: column, in: query, description: "The heading of the ids; subject by default", schema: {type: string}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -1160,10 +1163,10 @@ components:
       required: [id, subject, generation, result]
       additionalProperties: false
       properties:
-        id: {type: string}
+        id: {type: [string, "null"]}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
-        result: {type: string, enum: [new, already_erased, held]}
+        result: {type: string, enum: [new, already_erased, held, reopened]}
     Preview:
       type: object
       required: [subject, generation, erased, held, rows, stores, warnings]

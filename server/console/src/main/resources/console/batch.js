@@ -26,6 +26,7 @@ const RESULTS = {
   new: ["plain", "Acknowledged"],
   already_erased: ["plain", "Requested before"],
   held: ["hold", "Held, not erased"],
+  reopened: ["warn", "Reopened since, not erased"],
   repeat: ["plain", "Repeated line"],
   unconfirmed: ["bad", "Unconfirmed"],
 };

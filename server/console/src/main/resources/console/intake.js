@@ -1,8 +1,8 @@
-import { post } from "./api.js";
+import { post, queryString } from "./api.js";
 import { eraseBatch } from "./batch.js";
 import { h } from "./dom.js";
 import { count, endOfDay, number } from "./format.js";
-import { button, confirmation, form, input, submit, values } from "./forms.js";
+import { button, confirmation, form, input, select, submit, values } from "./forms.js";
 import { localList } from "./lists.js";
 import { batchPreview, countRows, singlePreview, warningsInWords } from "./preview.js";
 import { card, column, heading, muted, notice, row, stack, table } from "./widgets.js";
@@ -40,8 +40,13 @@ export function intakePage({ signal }) {
   );
   const many = form(
     "row",
-    ({ file }) => reviewFile(file, startOver()),
-    input("One id a line, or CSV with a subject column", "file", { type: "file", required: true }),
+    (fields) => reviewFile(fields, startOver()),
+    input("One id a line, or CSV", "file", { type: "file", required: true }),
+    input("Column", "column", { placeholder: "subject" }),
+    select("Subjects reopened since an erasure", "reopened", [
+      ["", "Leave them alone"],
+      ["erase", "Erase them again"],
+    ]),
     submit("Check file"),
   );
   one.oninput = many.onchange = () => void startOver();
@@ -98,12 +103,15 @@ async function reviewOne(subject, { area, terms }) {
   );
 }
 
-async function reviewFile(file, { area, signal, terms }) {
+async function reviewFile({ file, column, reopened }, { area, signal, terms }) {
   if (file.size > FILE_MIB << 20)
     throw new Error(
       `The console takes files of up to ${FILE_MIB} MiB. Split it, or use cenotaph erase --file.`,
     );
-  const { entries, notes, flaws, flaw_count } = await post("/v1/csv/read", file);
+  const { entries, notes, flaws, flaw_count } = await post(
+    `/v1/csv/read${queryString({ column })}`,
+    file,
+  );
   const remarks = (list) => localList(list, (part) => table(REMARK_COLUMNS, part));
   if (entries.length === 0) {
     const why = flaw_count
@@ -128,7 +136,7 @@ async function reviewFile(file, { area, signal, terms }) {
       warningsInWords(previews, firsts.length),
       String(firsts.length),
     );
-    if (given) eraseBatch(entries, given, area);
+    if (given) eraseBatch(entries, { ...given, skip_reopened: !reopened }, area);
   }
   const repeats = entries.length - firsts.length;
   present(

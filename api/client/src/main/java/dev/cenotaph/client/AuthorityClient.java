@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,23 @@ public final class AuthorityClient {
   /** Erases under a ticket, which may be empty. With no due date, they are due in 30 days. */
   public CompletableFuture<List<EraseResult>> eraseAll(
       List<String> subjects, String ticket, @Nullable Instant due) {
+    return eraseInParts(subjects, ticket, due, this::eraseFromGuesses);
+  }
+
+  /**
+   * For a list that may be old. A subject that was reopened after an earlier erasure is left alone,
+   * and its result's erasure id is 0.
+   */
+  public CompletableFuture<List<EraseResult>> eraseAllUnlessReopened(
+      List<String> subjects, String ticket, @Nullable Instant due) {
+    return eraseInParts(subjects, ticket, due, this::send);
+  }
+
+  private static CompletableFuture<List<EraseResult>> eraseInParts(
+      List<String> subjects,
+      String ticket,
+      @Nullable Instant due,
+      BiFunction<EraseRequest, List<SubjectChange>, CompletableFuture<List<EraseResult>>> sender) {
     EraseRequest terms =
         EraseRequest.newBuilder()
             .setTicket(ticket)
@@ -90,7 +108,7 @@ public final class AuthorityClient {
     CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
     for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
       all =
-          all.thenCompose(before -> eraseFromGuesses(terms, part))
+          all.thenCompose(before -> sender.apply(terms, part))
               .thenAccept(results::addAll)
               .thenApply(added -> results);
     }

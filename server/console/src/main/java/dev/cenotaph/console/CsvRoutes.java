@@ -36,7 +36,10 @@ public final class CsvRoutes implements Consumer<Routes> {
       throw new Problem(429, "This node is reading another file; try again in a moment");
     }
     try {
-      Bodies.write(context, SubjectFile.parse(Bodies.bytes(context, FILE_BYTES), FILE_LINES));
+      Bodies.write(
+          context,
+          SubjectFile.parse(
+              Bodies.bytes(context, FILE_BYTES), FILE_LINES, context.queryParam("column")));
     } finally {
       reading.release();
     }

@@ -149,9 +149,27 @@ class ConsoleTest {
     browser.press("Export CSV");
     Path list = browser.awaitDownload("erasures.csv");
     assertThat(list).content().contains("\"'=1+1\"");
-    assertThat(SubjectFile.parse(Files.readAllBytes(list), 10).entries())
+    assertThat(SubjectFile.parse(Files.readAllBytes(list), 10, null).entries())
         .extracting(SubjectFile.Entry::subject)
         .containsExactlyInAnyOrder("007", "=1+1", "f-3");
+  }
+
+  @Test
+  void anOldExportLeavesAReturnedCustomerAlone() throws IOException {
+    cluster.awaitComplete(cluster.erase("back-1"));
+    cluster.operate("POST", "/v1/subjects/back-1/reopen", Map.of()).expect(200);
+    go("intake");
+    String export = "Case,Subject,Customer ID\n11,GDPR,back-1\n12,Delete,gone-1\n";
+    check("desk.csv", export);
+    browser.awaitText("1 line must be fixed", "titles of messages");
+
+    browser.fill("Column", "Customer ID");
+    browser.press("Check file");
+    browser.press("Erase 2 subjects…");
+    browser.fill("Type 2", "2" + Keys.ENTER);
+    browser.awaitText("2 back-1 Reopened since, not erased", "3 gone-1 Acknowledged");
+    assertThat(List.of(erased("back-1"), erased("gone-1"), erased("GDPR")))
+        .containsExactly(false, true, false);
   }
 
   private void check(String name, String content) throws IOException {

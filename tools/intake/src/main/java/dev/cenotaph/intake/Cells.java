@@ -10,7 +10,8 @@ import org.apache.commons.csv.CSVRecord;
 
 /** Splits text into cells that have no space around them. */
 final class Cells {
-  static final CharMatcher DELIMITER = CharMatcher.anyOf(",;\t");
+  static final CharMatcher DELIMITER = CharMatcher.anyOf(",;\t|");
+  static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
   /** With the no-break and zero-width spaces that come along when an id is pasted from a page. */
   private static final CharMatcher SPACE = CharMatcher.whitespace().or(CharMatcher.is('\u200B'));

@@ -6,11 +6,19 @@ import java.util.regex.Pattern;
 
 /** Text that is a valid id, but in a file is more likely to be something else. */
 final class Doubts {
+  static final String NAME_THE_COLUMN =
+      "name the column of the ids (--column, or \"Column\" in the console)";
+
+  private static final String HEADING_WORD =
+      "(customer|cust|client|user|account|member|subject|person|contact|requester|subscriber"
+          + "|external|primary|name|login|e-?mail|mail|address(e)?|phone|ticket"
+          + "|id|identifier|[ug]uid|number|no|ref|reference|key)s?";
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
   private static final String REFILL = "; format the column as text and enter the ids again";
   private static final Pattern LONG_NUMBER = Pattern.compile("\\d{16,}");
   private static final Pattern ROUNDED = Pattern.compile("\\d{15}0+");
-  private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z_.:#-]*");
+  private static final Pattern WORD = Pattern.compile("[A-Za-z][^\\d@]*");
+  private static final Pattern TITLE = Pattern.compile("[A-Z][A-Za-z:.!?-]+");
 
   private record Rule(Pattern pattern, String doubt) {
     Rule(String regex, String doubt) {
@@ -38,10 +46,9 @@ final class Doubts {
               "'[\\d=+@-].*",
               "starts with an apostrophe, which may only be a spreadsheet's mark for text"),
           new Rule(
-              "((customer|client|user|account|member|subject)s?[_-]?)?(ids?|number|ref|key)"
-                  + "|(customer|client|user|account|member|subject|name|e-?mail|ticket)s?"
-                  + "|(grand[_-]?|sub)?totals?:?",
-              "looks like a heading or a total; name the column \"subject\" or delete the line"));
+              "(%1$s[\\W_&&[^@]]?){0,4}%1$s:?|(grand[_-]?|sub)?totals?:?".formatted(HEADING_WORD),
+              "looks like a heading or a total; %s, or delete the line"
+                  .formatted(NAME_THE_COLUMN)));
 
   private Doubts() {}
 
@@ -57,7 +64,7 @@ final class Doubts {
   static boolean standsOut(String first, List<String> rest) {
     return WORD.matcher(first).matches()
         && !rest.isEmpty()
-        && ((rest.size() > 1 && rest.stream().allMatch(Doubts::hasDigit))
+        && (rest.stream().allMatch(id -> hasDigit(id) || id.contains("@"))
             || (capitalised(first) && rest.stream().noneMatch(Doubts::capitalised)));
   }
 
@@ -68,6 +75,11 @@ final class Doubts {
   static List<String> rounded(List<String> ids) {
     List<String> numbers = ids.stream().filter(LONG_NUMBER.asMatchPredicate()).toList();
     return numbers.stream().allMatch(ROUNDED.asMatchPredicate()) ? numbers : List.of();
+  }
+
+  /** Whether a cell reads like the title of a message, such as "GDPR" or "Delete my data". */
+  static boolean isTitle(String cell) {
+    return TITLE.matcher(cell.split(" ", 2)[0]).matches();
   }
 
   static boolean hasDigit(String text) {

@@ -85,8 +85,9 @@ final class Findings {
         flaw(
             lineOf(first),
             quote(first)
-                + " is unlike the ids below it. If it is a heading, change it to \"subject\";"
-                + " if it is an id, add the line \"subject\" above it");
+                + " is unlike the ids below it. If it is a heading, "
+                + Doubts.NAME_THE_COLUMN
+                + "; if it is an id, add the line \"subject\" above it");
       }
     }
     flaws.sort(Comparator.comparingInt(Remark::line));

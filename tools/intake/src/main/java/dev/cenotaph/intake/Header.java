@@ -4,38 +4,58 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The line that names the columns. It also decides the delimiter: the one that makes {@code
- * subject} a cell of its own.
+ * The line that names the columns. It also decides the delimiter: the one that makes the name of
+ * the ids' column a cell of its own.
  *
  * @param line counted from 1
+ * @param chosen the column that the operator named, or null to look for {@code subject}
  */
-record Header(int line, char delimiter, List<String> names) {
-  private static final String NAME = "subject([ _-]?id)?";
-  private static final Pattern SUBJECT = Pattern.compile("(?i)" + NAME);
+record Header(int line, char delimiter, List<String> names, @Nullable String chosen) {
+  private static final String SUBJECT = "subject([ _-]?id)?";
+  private static final Pattern SUBJECT_CELL = Pattern.compile("(?i)" + SUBJECT);
 
-  /** Spares a list of ids from being parsed once for each delimiter. */
-  private static final Pattern LIKELY = Pattern.compile("(?i)\\b" + NAME + "(?![\\w-])");
+  /** A column that could hold the ids instead, or that shows the file to be a list of messages. */
+  private static final Pattern RIVAL =
+      Pattern.compile(
+          "(?i)id|from|to|sender|assignee|priority|.*(customer|client|user|account|member|person"
+              + "|contact|request[eo]r|reporter|subscriber|e-?mail|[ug]uid)(?![ _-]name).*");
 
-  static Optional<Header> find(List<String> lines) {
+  static Optional<Header> find(List<String> lines, @Nullable String chosen) {
+    // This spares a long list of ids from being parsed once for each delimiter.
+    Pattern likely =
+        Pattern.compile(
+            chosen == null ? "(?i)\\b" + SUBJECT + "(?![\\w-])" : "(?iu)" + Pattern.quote(chosen));
     return IntStream.range(0, lines.size())
-        .filter(i -> LIKELY.matcher(lines.get(i)).find())
+        .filter(i -> likely.matcher(lines.get(i)).find())
         .boxed()
         .flatMap(
             i ->
-                List.of(',', ';', '\t').stream()
-                    .map(by -> new Header(i + 1, by, Cells.of(lines.get(i), by))))
-        .filter(header -> header.names.stream().anyMatch(Header::namesSubject))
+                Cells.DELIMITERS.stream()
+                    .map(by -> new Header(i + 1, by, Cells.of(lines.get(i), by), chosen)))
+        .filter(header -> header.names.stream().anyMatch(header::namesIds))
         .findFirst();
   }
 
-  static boolean namesSubject(String cell) {
-    return SUBJECT.matcher(cell).matches();
+  /** Whether a cell is the name of the ids' column. */
+  boolean namesIds(String cell) {
+    return chosen == null ? SUBJECT_CELL.matcher(cell).matches() : chosen.equalsIgnoreCase(cell);
   }
 
-  int subjectColumn() {
-    return names.indexOf(names.stream().filter(Header::namesSubject).findFirst().orElseThrow());
+  int idColumn() {
+    return names.indexOf(names.stream().filter(this::namesIds).findFirst().orElseThrow());
+  }
+
+  /** Help desks and mail programs use a bare "Subject" for the title of a message. */
+  boolean mayNameTitles() {
+    return chosen == null && names.size() > 1 && !ours() && column("subject") >= 0;
+  }
+
+  /** The other columns that cast doubt on a bare "Subject". */
+  List<String> rivals() {
+    return mayNameTitles() ? names.stream().filter(RIVAL.asMatchPredicate()).toList() : List.of();
   }
 
   /** Whether {@link SafeCsv} wrote the file, which says what a leading apostrophe means. */

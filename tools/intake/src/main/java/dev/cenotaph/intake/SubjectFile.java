@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a file of subjects says: one id a line, or CSV with a {@code subject} column. A file with a
- * flaw gives no entries, so that no caller can erase a part of it.
+ * What a file of subjects says: one id a line, or CSV with a column of ids. A file with a flaw
+ * gives no entries, so that no caller can erase a part of it.
  *
  * @param entries one for each line that names a subject, in order
  * @param notes what was left unread, such as a title
@@ -27,14 +27,19 @@ public record SubjectFile(
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if this is not text, or has too many lines. */
-  public static SubjectFile parse(byte[] content, int maxLines) {
+  /**
+   * Throws {@link IllegalArgumentException} if this is not text, or has too many lines.
+   *
+   * @param column the heading of the ids, or null to look for {@code subject}
+   */
+  public static SubjectFile parse(byte[] content, int maxLines, @Nullable String column) {
+    checkArgument(column == null || !column.isBlank(), "A column's name cannot be empty.");
     String text = new String(content, UTF_8);
     checkArgument(
         text.indexOf('\0') < 0,
         "This is not UTF-8 text; it may be a workbook or UTF-16. Save it as \"CSV UTF-8\".");
     List<String> lines = text.replace("\uFEFF", "").lines().limit(maxLines + 1L).toList();
     checkArgument(lines.size() <= maxLines, "A file may have %s lines; split it.", maxLines);
-    return new Reading(lines).result();
+    return new Reading(lines, column == null ? null : Cells.trim(column)).result();
   }
 }

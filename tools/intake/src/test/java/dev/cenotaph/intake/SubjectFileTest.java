@@ -13,12 +13,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubjectFileTest {
   static SubjectFile read(String text) {
-    return SubjectFile.parse(text.getBytes(UTF_8), 100_000);
+    return SubjectFile.parse(text.getBytes(UTF_8), 100_000, null);
   }
 
   static List<String> subjects(String text) {
@@ -39,6 +40,8 @@ class SubjectFileTest {
         "note\tsubject\n\t007\na, b\tcus-2\n",
         "Requests for \"January,,\nExported:,2027-01-05,\n,,\nsubject,ticket,\n007,T,\ncus-2,T,",
         "Requests\n\nSubject ID\n007\ncus-2",
+        "sep=|\r\nsubject|ticket\r\n007|T1\r\ncus-2|T2\r\n",
+        "Subject ID,Customer name,Email\n007,Ann,a@example.test\ncus-2,Bo,b@example.test",
         "sep=;\nsubject;ticket\n=\"007\";T\n\uFEFFsubject;ticket\ncus-2;T",
         "\"subject\",\"erasure_id\"\n\"'007\",\"1\"\n\"cus-2\",\"2\""
       })
@@ -76,6 +79,17 @@ class SubjectFileTest {
         arguments("customer_id\nann\nbob", 1, "heading"),
         arguments("Kundennummer\n1001", 1, "heading"),
         arguments("kunde\n1001\n1002", 1, "heading"),
+        arguments("email_address\npat@example.test\nkim@example.test", 1, "heading"),
+        arguments("emailAddress\npat@example.test", 1, "heading"),
+        arguments("courriel\npat@example.test", 1, "heading"),
+        arguments("external_user_id\nann\nbob", 1, "heading"),
+        arguments("subject:ticket\ncus-1:T1", 1, "heading"),
+        arguments("kunde~fall\ncus-1~T1", 1, "heading"),
+        arguments("cus-1|T1\ncus-2|T2", 1, "several columns"),
+        arguments("subject\ncus-1|T1", 2, "several columns"),
+        arguments("Case,Customer ID\n11,cus-2\n12,cus-3", 1, "--column"),
+        arguments("Case,Subject,Customer ID\n11,gdpr,cus-2\n12,art17,cus-3", 1, "Customer ID"),
+        arguments("Case,Subject,Kunde\n11,GDPR,cus-2", 2, "title of a message"),
         arguments("subject,rows\na,1\nTotal,1", 3, "total"),
         arguments("a1\na2,T-2", 2, "several columns"),
         arguments("subject\na;b", 2, "several columns"),
@@ -99,11 +113,32 @@ class SubjectFileTest {
     assertThat(file.flaws().get(0).text()).contains(cause);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "Case,Subject,Customer ID/11,GDPR,a|1/12,Delete,Bo # customer id",
+        "Export/Kunde;Fall/a|1;11/Bo;12                   # Kunde",
+        "user_id/a|1/Bo                                   # user_id",
+        "Subject,Email/a|1,a@example.test/Bo,             # subject"
+      })
+  void theOperatorNamesTheColumn(String lines, String column) {
+    SubjectFile file = SubjectFile.parse(lines.replace('/', '\n').getBytes(UTF_8), 9, column);
+    assertThat(file.entries()).extracting(Entry::subject).containsExactly("a|1", "Bo");
+  }
+
+  @Test
+  void aNamedColumnThatIsMissingLeavesNothingToErase() {
+    SubjectFile file = SubjectFile.parse("subject\ncus-1".getBytes(UTF_8), 9, "customer");
+    assertThat(file.entries()).isEmpty();
+    assertThat(file.flaws()).containsExactly(new Remark(1, "no column is named \"customer\""));
+  }
+
   @Test
   void whatIsNotAShortEnoughTextIsRefusedWhole() {
-    assertThatThrownBy(() -> SubjectFile.parse("a\n".getBytes(UTF_16), 9))
+    assertThatThrownBy(() -> SubjectFile.parse("a\n".getBytes(UTF_16), 9, null))
         .hasMessageContaining("CSV UTF-8");
-    assertThatThrownBy(() -> SubjectFile.parse("a\nb\nc".getBytes(UTF_8), 2))
+    assertThatThrownBy(() -> SubjectFile.parse("a\nb\nc".getBytes(UTF_8), 2, null))
         .hasMessageContaining("2 lines");
   }
 }

@@ -14,6 +14,7 @@ import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -32,7 +33,7 @@ final class ErasureRoutes {
   /** Neither is 202, so that no client takes a held request for an acknowledged one. */
   private static final int HELD = 423;
 
-  private static final int SOME_HELD = 207;
+  private static final int SOME_NOT_ERASED = 207;
 
   private final Authority authority;
   private final Controls controls;
@@ -44,12 +45,18 @@ final class ErasureRoutes {
       @Nullable String dueAt) {}
 
   record BatchRequest(
-      @Nullable List<String> subjects, @Nullable String ticket, @Nullable String dueAt) {}
+      @Nullable List<String> subjects,
+      @Nullable String ticket,
+      @Nullable String dueAt,
+      @Nullable Boolean skipReopened) {}
 
-  record Result(String id, String subject, @Nullable Long generation, String result) {
+  record Result(@Nullable String id, String subject, @Nullable Long generation, String result) {
     static Result of(String subject, EraseResult result) {
-      return result.getHeldRequest() != 0
-          ? new Result(HoldBook.requestId(result.getHeldRequest()), subject, null, "held")
+      if (result.getHeldRequest() != 0) {
+        return new Result(HoldBook.requestId(result.getHeldRequest()), subject, null, "held");
+      }
+      return result.getErasureId() == 0
+          ? new Result(null, subject, result.getGeneration(), "reopened")
           : new Result(
               Long.toString(result.getErasureId()),
               subject,
@@ -81,11 +88,12 @@ final class ErasureRoutes {
     SubjectChange change = Calls.change(subject, request.expectedGeneration());
     EraseResult result =
         erase(context, List.of(change), terms(request.ticket(), request.dueAt())).get(0);
-    if (result.getErasureId() == 0 && result.getHeldRequest() == 0) {
+    String id = Result.of(subject, result).id();
+    if (id == null) {
       throw new Problem(409, "The subject is at generation " + result.getGeneration())
           .with("generation", result.getGeneration());
     }
-    ErasureView erasure = find(Result.of(subject, result).id());
+    ErasureView erasure = find(id);
     context.header("Location", "/v1/erasures/" + erasure.id());
     if (erasure.generation() == null) {
       throw new Problem(
@@ -102,14 +110,15 @@ final class ErasureRoutes {
   private void eraseBatch(Context context) throws IOException {
     BatchRequest request = Bodies.read(context, BatchRequest.class);
     List<String> subjects = Fields.subjects(request.subjects(), Limits.SUBJECTS_PER_CALL);
+    Long expected = Boolean.TRUE.equals(request.skipReopened()) ? Generations.FIRST : null;
     List<EraseResult> results =
         erase(
             context,
-            subjects.stream().map(subject -> Calls.change(subject, null)).toList(),
+            subjects.stream().map(subject -> Calls.change(subject, expected)).toList(),
             terms(request.ticket(), request.dueAt()));
     List<Result> items = Streams.zip(subjects.stream(), results.stream(), Result::of).toList();
-    boolean anyHeld = results.stream().anyMatch(result -> result.getHeldRequest() != 0);
-    Bodies.write(context.status(anyHeld ? SOME_HELD : ACKNOWLEDGED), new Listing<>(items, null));
+    boolean all = results.stream().allMatch(result -> result.getErasureId() != 0);
+    Bodies.write(context.status(all ? ACKNOWLEDGED : SOME_NOT_ERASED), new Listing<>(items, null));
   }
 
   private void cancel(Context context) {

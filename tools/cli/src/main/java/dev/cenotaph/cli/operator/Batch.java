@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The subjects of one command, each once and in order, with the lines that name them. */
 final class Batch {
@@ -30,8 +31,8 @@ final class Batch {
   }
 
   /** Says what it left unread. If any line is wrong, throws an exception that names the lines. */
-  void add(Path path, PrintWriter notes) throws IOException {
-    SubjectFile file = SubjectFile.parse(bytes(path), MAX_LINES);
+  void add(Path path, @Nullable String column, PrintWriter notes) throws IOException {
+    SubjectFile file = SubjectFile.parse(bytes(path), MAX_LINES, column);
     checkArgument(
         file.flawCount() == 0,
         "%s has %s bad line(s), so nothing was erased:\n  %s%s",

@@ -44,11 +44,16 @@ final class BatchErasure {
     subjects = batch.subjects();
   }
 
-  void send(String ticket, @Nullable Instant due) throws InterruptedException, ExecutionException {
+  void send(String ticket, @Nullable Instant due, boolean skipReopened)
+      throws InterruptedException, ExecutionException {
     ProgressBar bar = new ProgressBar(progress, "requested", subjects.size());
     for (List<String> part : Lists.partition(subjects, Limits.SUBJECTS_PER_CALL)) {
       try {
-        answers.addAll(authority.eraseAll(part, ticket, due).get());
+        answers.addAll(
+            (skipReopened
+                    ? authority.eraseAllUnlessReopened(part, ticket, due)
+                    : authority.eraseAll(part, ticket, due))
+                .get());
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof HeldException some)) {
           if (!answers.isEmpty()) {
@@ -116,7 +121,7 @@ final class BatchErasure {
     return pending;
   }
 
-  /** The ids of the erasures, which held requests do not have. */
+  /** The ids of the erasures, which held and reopened subjects do not have. */
   private Stream<Long> started() {
     return answers.stream().map(EraseResult::getErasureId).filter(id -> id != 0);
   }

@@ -55,8 +55,20 @@ public final class EraseCommand extends ClusterCommand {
   @Option(
       names = "--file",
       paramLabel = "F",
-      description = "A file with one id a line, or CSV with a \"subject\" column.")
+      description = "A file with one id a line, or CSV with a column of ids.")
   @Nullable Path file;
+
+  @Option(
+      names = "--column",
+      paramLabel = "NAME",
+      description = "The heading of the file's ids. Default: \"subject\".")
+  @Nullable String column;
+
+  @Option(
+      names = "--include-reopened",
+      description =
+          "Also erase those of the file's subjects that were erased once and then reopened. They are left alone by default, because the file may be older than their return.")
+  boolean includeReopened;
 
   @Option(names = "--ticket", paramLabel = "TEXT", description = "A reference to keep with them.")
   String ticket = "";
@@ -88,6 +100,7 @@ public final class EraseCommand extends ClusterCommand {
   protected void run() throws IOException, InterruptedException, ExecutionException {
     checkArgument(timeoutS == null || timeoutS >= 0, "--timeout-s cannot be negative");
     checkArgument(report == null || !dryRun, "--dry-run has no results to --report");
+    checkArgument(column == null || file != null, "--column needs a --file");
     Instant dueAt = due == null ? null : dueAt(due);
     Batch batch = batch();
     if (dryRun) {
@@ -101,7 +114,7 @@ public final class EraseCommand extends ClusterCommand {
     try (Writer out = report == null ? Writer.nullWriter() : Files.newBufferedWriter(report);
         CenotaphClient client = client()) {
       BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
-      erasure.send(ticket, dueAt);
+      erasure.send(ticket, dueAt, file != null && !includeReopened);
       if (waits()) {
         erasure.await(timeoutS);
       }
@@ -112,7 +125,7 @@ public final class EraseCommand extends ClusterCommand {
   private Batch batch() throws IOException {
     Batch batch = new Batch(named);
     if (file != null) {
-      batch.add(file, progress());
+      batch.add(file, column, progress());
       checkArgument(
           report == null || !Files.exists(report) || !Files.isSameFile(file, report),
           "--report would overwrite the --file");
@@ -181,6 +194,13 @@ public final class EraseCommand extends ClusterCommand {
     int partial = states.count("partial");
     String tally =
         "%,d complete, %,d partial, %,d held.".formatted(states.count("complete"), partial, held);
+    int reopened = states.count("reopened");
+    if (reopened > 0) {
+      throw new Failure(
+          Failure.Kind.REFUSED,
+          "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened."
+              .formatted(tally, reopened));
+    }
     if (held > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What became of one subject of an {@code erase} command.
  *
- * @param result {@code new}, {@code already_erased} or {@code held}
+ * @param result {@code new}, {@code already_erased}, {@code held} or {@code reopened}
  * @param lines those of the file that name it
  */
 record Verdict(
@@ -31,6 +31,10 @@ record Verdict(
       String id = HoldBook.requestId(answer.getHeldRequest());
       return new Verdict(id, subject, null, "held", List.of(), "held", lines);
     }
+    if (answer.getErasureId() == 0) {
+      return new Verdict(
+          "", subject, answer.getGeneration(), "reopened", List.of(), "reopened", lines);
+    }
     return new Verdict(
         Long.toString(answer.getErasureId()),
         subject,
@@ -46,6 +50,9 @@ record Verdict(
         lines.isEmpty()
             ? ""
             : (lines.size() == 1 ? "line " : "lines ") + Joiner.on(", ").join(lines) + ": ";
+    if (result.equals("reopened")) {
+      return where + subject + " is NOT erased: it was reopened after an earlier erasure.";
+    }
     if (generation == null) {
       return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
           .formatted(where, id, subject);
