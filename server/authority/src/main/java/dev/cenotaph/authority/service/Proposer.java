@@ -47,8 +47,7 @@ final class Proposer {
   /** By then the caller has most likely given up and asked again. */
   private static final Duration STALE = Duration.ofSeconds(5);
 
-  private record Proposal(
-      Lane lane, Change change, long queuedAtNanos, CompletableFuture<Outcome> outcome) {}
+  private record Proposal(Change change, long queuedAtNanos, CompletableFuture<Outcome> outcome) {}
 
   private final Loop loop;
   private final Group group;
@@ -68,7 +67,11 @@ final class Proposer {
   CompletableFuture<Outcome> propose(Change change) {
     checkArgument(
         change.getSerializedSize() <= CHANGE_BYTES, "A request is %s bytes at most", CHANGE_BYTES);
-    return (change.hasErase() ? erasures : others).add(change);
+    return laneOf(change).add(change);
+  }
+
+  private Lane laneOf(Change change) {
+    return change.hasErase() ? erasures : others;
   }
 
   private void send() {
@@ -106,7 +109,7 @@ final class Proposer {
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).outcome.complete(answer.getOutcomes(i));
     }
-    if (batch.stream().anyMatch(proposal -> proposal.change.hasErase())) {
+    if (erasures.share(batch) > 0) {
       applied
           .apply(answer.getOutcomes(0).getRevision())
           .whenComplete((reached, late) -> loop.execute(() -> erasures.release(batch)));
@@ -134,7 +137,7 @@ final class Proposer {
       return budget.spend(
           cost(change),
           () -> {
-            Proposal proposal = new Proposal(this, change, loop.nanos(), new CompletableFuture<>());
+            Proposal proposal = new Proposal(change, loop.nanos(), new CompletableFuture<>());
             loop.execute(
                 () -> {
                   queue.add(proposal);
@@ -144,8 +147,17 @@ final class Proposer {
           });
     }
 
+    /** The bytes of a batch that came from this lane. */
+    int share(List<Proposal> batch) {
+      return batch.stream()
+          .map(Proposal::change)
+          .filter(change -> equals(laneOf(change)))
+          .mapToInt(Proposer::cost)
+          .sum();
+    }
+
     void release(List<Proposal> batch) {
-      room += batch.stream().filter(p -> equals(p.lane)).mapToInt(p -> cost(p.change)).sum();
+      room += share(batch);
       send();
     }
 
