@@ -48,9 +48,19 @@ final class Convergence {
     operator = run.operator();
   }
 
+  /** A request that was never answered may take effect meanwhile, and is then checked as well. */
   void await() {
     eventually(Promise.CONVERGES, () -> unless(operator.idle(), "The registry has not changed"));
     eventually(Promise.CONVERGES, this::unreadFences);
+    int checked;
+    do {
+      checked = history.erasures().size();
+      awaitKnownErasures();
+      eventually(Promise.CONVERGES, this::unreadFences);
+    } while (history.erasures().size() > checked);
+  }
+
+  private void awaitKnownErasures() {
     eventually(Promise.PLANTED_ROW_IS_SWEPT, run.watch()::survivor);
     eventually(Promise.CONVERGES, () -> waitingErasure(Set.of()));
     for (StoreHost node : run.cluster().stores()) {
