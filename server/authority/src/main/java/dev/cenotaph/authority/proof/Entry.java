@@ -119,6 +119,11 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
     return String.valueOf(json.get("type"));
   }
 
+  /** Empty if the entry is about no one subject. */
+  String subject() {
+    return json.get("subject") instanceof String subject ? subject : "";
+  }
+
   /** Empty if the entry is about no one store. */
   String store() {
     return json.get("store") instanceof String store ? store : "";

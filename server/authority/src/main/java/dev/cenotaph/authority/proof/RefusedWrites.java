@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes that one erasure has turned away.
  *
- * @param countedAll false if the subject has too many refusals to count, so these are at least
+ * @param countedAll always true; it stays for programs that read certificates
  */
 record RefusedWrites(
     long count,
@@ -21,15 +21,15 @@ record RefusedWrites(
     Map<String, Long> byStore,
     @Nullable String lastAt,
     boolean countedAll) {
-  private static final int MAX_PAGES = 100;
 
   static RefusedWrites of(AuditState log, String subject, long tombstone) {
     Map<String, Long> byStore = new TreeMap<>();
     long replayed = 0;
     long lastAtMs = 0;
     long after = 0;
-    boolean ended = false;
-    for (int pages = 0; pages < MAX_PAGES && !ended; pages++) {
+    // A worker that is still being refused must not keep the count from ending.
+    long end = log.lastPosition();
+    while (after < end) {
       List<AuditEvent> page = log.read(subject, after, Limits.PAGE_ROWS);
       for (AuditEvent event : page) {
         Refusal refusal = event.refusal();
@@ -41,11 +41,10 @@ record RefusedWrites(
           }
         }
       }
-      ended = page.size() < Limits.PAGE_ROWS;
-      after = ended ? after : page.get(page.size() - 1).position();
+      after = page.size() < Limits.PAGE_ROWS ? end : page.get(page.size() - 1).position();
     }
     long count = byStore.values().stream().mapToLong(Long::longValue).sum();
-    return new RefusedWrites(count, replayed, byStore, Calls.time(lastAtMs), ended);
+    return new RefusedWrites(count, replayed, byStore, Calls.time(lastAtMs), true);
   }
 
   /** Any write while this tombstone stood, and later ones at a generation that it ended. */
