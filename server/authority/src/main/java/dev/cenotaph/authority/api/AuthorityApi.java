@@ -23,7 +23,9 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     this.audit = audit;
     this.config = config;
     directory = new StoreDirectory(config, authority.controls());
-    authority.controls().auditTo(event -> audit.record(Action.of(event)));
+    authority
+        .controls()
+        .auditTo(events -> audit.recordAll(events.stream().map(Action::of).toList()));
   }
 
   @Override

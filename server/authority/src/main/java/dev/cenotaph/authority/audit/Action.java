@@ -9,12 +9,14 @@ import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.protocol.Ids;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Something that an operator or the system did, for {@link AuditLog#record(Action)}. It must hold
  * no payload, row key or secret, because the audit log keeps it for good.
  */
 public record Action(StoredAction message) {
+  private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,63}");
   private static final Set<String> RESERVED =
       Set.of("type", "subject", "at", "by", "store", "log", "position", "signature");
 
@@ -76,6 +78,6 @@ public record Action(StoredAction message) {
   }
 
   private static void checkName(String name) {
-    checkArgument(name.matches("[a-z][a-z0-9_]{0,63}"), "%s is not a snake-case name", name);
+    checkArgument(NAME.matcher(name).matches(), "%s is not a snake-case name", name);
   }
 }

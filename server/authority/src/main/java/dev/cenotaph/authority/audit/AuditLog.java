@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.audit.v1.StoredActions;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.Ids;
@@ -61,11 +62,20 @@ public final class AuditLog {
 
   /** Completes once the action is on a majority. Recording the same object again adds nothing. */
   public CompletableFuture<Void> record(Action action) {
-    checkArgument(
-        action.message().getSerializedSize() <= MAX_ACTION_BYTES,
-        "An audited action can have at most %s bytes",
-        MAX_ACTION_BYTES);
-    return submit(Note.newBuilder().setAction(action.message()).build());
+    return recordAll(List.of(action));
+  }
+
+  /** Like {@link #record(Action)}, in one command that keeps their order. */
+  public CompletableFuture<Void> recordAll(List<Action> actions) {
+    StoredActions.Builder all = StoredActions.newBuilder();
+    for (Action action : actions) {
+      checkArgument(
+          action.message().getSerializedSize() <= MAX_ACTION_BYTES,
+          "An audited action can have at most %s bytes",
+          MAX_ACTION_BYTES);
+      all.addActions(action.message());
+    }
+    return submit(Note.newBuilder().setActions(all).build());
   }
 
   /** Completes once the note is committed, whether or not it took effect. */

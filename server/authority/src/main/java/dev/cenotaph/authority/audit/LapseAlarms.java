@@ -7,7 +7,6 @@ import dev.cenotaph.protocol.v1.Lapse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Copies each lapse into the audit log. The fence group's record is the durable one, so a crash
@@ -39,7 +38,8 @@ public final class LapseAlarms {
       loop.schedule(POLL, this::copy);
       return;
     }
-    CompletableFuture.allOf(alarms.stream().map(audit::record).toArray(CompletableFuture<?>[]::new))
+    audit
+        .recordAll(alarms)
         .whenCompleteAsync(
             (done, failure) -> {
               copied += failure == null ? alarms.size() : 0;

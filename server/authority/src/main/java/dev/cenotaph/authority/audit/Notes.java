@@ -78,6 +78,7 @@ public final class Notes {
   void apply(Note note) {
     switch (note.getKindCase()) {
       case ACTION -> add(note.getAction());
+      case ACTIONS -> note.getActions().getActionsList().forEach(this::add);
       case KEY -> add(note.getKey());
       case CHECKPOINT -> add(note.getCheckpoint());
       case ACKNOWLEDGEMENTS -> note.getAcknowledgements().getMarksList().forEach(this::add);

@@ -8,7 +8,6 @@ import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.time.Duration;
 import java.util.List;
@@ -28,13 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Controls {
   private static final Duration CHORES = Duration.ofMillis(250);
-  private static final int EVENTS_AT_ONCE = 256;
 
   private final Loop loop;
   private final Replica replica;
   private final Access access;
   private final AtomicBoolean choresPlanned = new AtomicBoolean();
-  private volatile @Nullable Function<Event, CompletableFuture<Void>> audit;
+  private volatile @Nullable EventCopier audit;
 
   Controls(Loop loop, Replica replica, Access access) {
     this.loop = loop;
@@ -43,9 +41,9 @@ public final class Controls {
     replica.state().watch(this::planChores);
   }
 
-  /** Names the audit log, which must store an event once however often it is given it. */
-  public void auditTo(Function<Event, CompletableFuture<Void>> log) {
-    audit = log;
+  /** Names the audit log, which must store each event once however often it is given it. */
+  public void auditTo(Function<List<Event>, CompletableFuture<Void>> log) {
+    audit = new EventCopier(access, log);
     planChores();
   }
 
@@ -81,34 +79,11 @@ public final class Controls {
   }
 
   /** Gives the result once every event so far is in the audit log. */
-  <T> CompletableFuture<T> onceAudited(T result) {
-    return audit == null
+  public <T> CompletableFuture<T> onceAudited(T result) {
+    EventCopier copier = audit;
+    return copier == null
         ? CompletableFuture.completedFuture(result)
-        : read(view -> view.controls().saved().getEvents())
-            .thenCompose(this::auditThrough)
-            .thenApply(done -> result);
-  }
-
-  private CompletableFuture<Void> auditThrough(long number) {
-    return read(view -> {
-          long audited = view.controls().saved().getAudited();
-          return view.controls()
-              .events(Positions.range(audited + 1, number).lowest(EVENTS_AT_ONCE));
-        })
-        .thenCompose(events -> copy(events, number));
-  }
-
-  private CompletableFuture<Void> copy(List<Event> events, long through) {
-    Function<Event, CompletableFuture<Void>> log = audit;
-    if (events.isEmpty() || log == null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    long last = events.get(events.size() - 1).getNumber();
-    return CompletableFuture.allOf(events.stream().map(log).toArray(CompletableFuture<?>[]::new))
-        .thenCompose(copied -> commit(Control.newBuilder().setAudited(last), ""))
-        .thenCompose(
-            saved ->
-                last < through ? auditThrough(through) : CompletableFuture.completedFuture(null));
+        : copier.copied().thenApply(done -> result);
   }
 
   private void planChores() {

@@ -12,7 +12,6 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import java.time.Instant;
@@ -34,7 +33,10 @@ final class HoldLedger {
   static final String UNCONFIRMED =
       "The authority was recovered and may have lost legal holds, so it erases nobody. Check the"
           + " holds, confirm them in the console or with \"cenotaph hold confirm\", and ask again";
-  private static final int MAX_ACTIVE = 100_000;
+
+  /** Holds in force are kept in memory, at about 400 bytes each with a short reason. */
+  private static final int MAX_ACTIVE = 250_000;
+
   private static final int EXPIRIES_PER_COMMAND = 1000;
 
   private final ControlRecords records;
@@ -52,9 +54,9 @@ final class HoldLedger {
 
   private long holds;
   private long requests;
-  private Positions active;
-  private Positions waiting;
-  private Positions cancelled;
+  private final NumberSet active;
+  private final NumberSet waiting;
+  private final NumberSet cancelled;
   private boolean unconfirmed;
 
   HoldLedger(
@@ -69,13 +71,13 @@ final class HoldLedger {
     this.append = append;
     holds = saved.getHolds();
     requests = saved.getRequests();
-    active = Positions.from(saved.getActive());
-    waiting = Positions.from(saved.getWaiting());
-    cancelled = Positions.from(saved.getCancelled());
+    active = new NumberSet(saved.getActive());
+    waiting = new NumberSet(saved.getWaiting());
+    cancelled = new NumberSet(saved.getCancelled());
     unconfirmed = saved.getUnconfirmed();
-    active.stream().mapToObj(records::hold).forEach(this::remember);
-    waiting.stream().forEach(n -> waitingBySubject.put(records.request(n).getSubject(), n));
-    cancelled.stream()
+    active.all().stream().mapToObj(records::hold).forEach(this::remember);
+    waiting.all().stream().forEach(n -> waitingBySubject.put(records.request(n).getSubject(), n));
+    cancelled.all().stream()
         .mapToObj(records::request)
         .forEach(old -> cancellations.put(old.getSubject(), old.getCancelledRevision()));
   }
@@ -84,7 +86,7 @@ final class HoldLedger {
     long nextExpiryMs = unconfirmed || expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
     return new HoldBook(
         records,
-        new HoldBook.Numbers(holds, requests, active, waiting, cancelled),
+        new HoldBook.Numbers(holds, requests, active.all(), waiting.all(), cancelled.all()),
         nextExpiryMs,
         unconfirmed);
   }
@@ -126,7 +128,7 @@ final class HoldLedger {
             .build();
     records.put(hold);
     records.index(Index.HOLDS_BY_SUBJECT, subject, holds, holds);
-    active = active.plus(Positions.of(holds));
+    active.add(holds);
     remember(hold);
     events.add(event("hold_placed", hold, intent));
     return Outcome.newBuilder().setNumber(holds);
@@ -172,7 +174,7 @@ final class HoldLedger {
     if (!intent.getTicket().isEmpty()) {
       records.index(Index.REQUESTS_BY_TICKET, intent.getTicket(), requests, requests);
     }
-    waiting = waiting.plus(Positions.of(requests));
+    waiting.add(requests);
     waitingBySubject.put(subject, requests);
     events.add(
         event("erasure_held", request, intent)
@@ -195,8 +197,8 @@ final class HoldLedger {
               .setCancelledAtMs(intent.getAtMs())
               .setCancelledRevision(revision)
               .build());
-      waiting = waiting.minus(Positions.of(number));
-      cancelled = cancelled.plus(Positions.of(number));
+      waiting.remove(number);
+      cancelled.add(number);
       waitingBySubject.remove(request.getSubject());
       cancellations.put(request.getSubject(), revision);
       events.add(event("erasure_cancelled", request, intent));
@@ -234,8 +236,8 @@ final class HoldLedger {
       unconfirmed = false;
       events.add(
           Events.of("holds_confirmed", intent)
-              .putDetails("holds", Long.toString(active.size()))
-              .putDetails("held_requests", Long.toString(waiting.size())));
+              .putDetails("holds", Long.toString(active.all().size()))
+              .putDetails("held_requests", Long.toString(waiting.all().size())));
     }
     return Outcome.newBuilder();
   }
@@ -248,7 +250,7 @@ final class HoldLedger {
   private void end(Hold hold, boolean expired, Intent intent) {
     String subject = hold.getSubject();
     forget(hold);
-    active = active.minus(Positions.of(hold.getNumber()));
+    active.remove(hold.getNumber());
     Event.Builder event = event(expired ? "hold_expired" : "hold_lifted", hold, intent);
     Hold.Builder ended =
         hold.toBuilder()
@@ -283,7 +285,7 @@ final class HoldLedger {
     Long number = waitingBySubject.remove(subject);
     if (number != null) {
       records.put(records.request(number).toBuilder().setErasureId(position).build());
-      waiting = waiting.minus(Positions.of(number));
+      waiting.remove(number);
     }
   }
 

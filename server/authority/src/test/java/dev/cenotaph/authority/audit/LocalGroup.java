@@ -27,18 +27,18 @@ public final class LocalGroup implements Group {
     down = value;
   }
 
-  synchronized void hold() {
+  public synchronized void hold() {
     holding = true;
   }
 
-  synchronized void release() {
+  public synchronized void release() {
     holding = false;
     while (!held.isEmpty()) {
       held.remove().run();
     }
   }
 
-  synchronized long commands() {
+  public synchronized long commands() {
     return index;
   }
 
