@@ -4,7 +4,12 @@ import dev.cenotaph.core.Positions;
 import java.io.IOException;
 import java.util.List;
 
-/** The backups that a node knows of. Copies that were taken elsewhere are beyond it. */
+/**
+ * The backups that a node knows of. Copies that were taken elsewhere are beyond it.
+ *
+ * <p>An external store's catalog goes back in time with its data. So a backup that it has once
+ * listed stays on certificates until it expires, or is among the {@link #deleted}.
+ */
 public interface BackupCatalog {
   /**
    * One backup.
@@ -23,6 +28,20 @@ public interface BackupCatalog {
       Positions purged,
       long scrubbedAtMs) {}
 
+  /** Says that every backup with this id that was taken up to {@code atMs} is destroyed. */
+  record Deletion(String id, long atMs) {}
+
   /** Oldest first, with any that has expired and is not yet deleted. Any thread may call. */
   List<Entry> backups() throws IOException;
+
+  /** The deletions that an external store's team has reported. Any thread may call. */
+  default List<Deletion> deleted() throws IOException {
+    return List.of();
+  }
+
+  /**
+   * Says that the authority holds these entries, so that a restore can no longer lose them. It is
+   * repeated every few seconds. Any thread may call.
+   */
+  default void recorded(List<Entry> entries) throws IOException {}
 }

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -255,7 +256,7 @@ final class Barrier {
     members.answered(number, reply.getRound());
     roster = Math.max(roster, reply.getRoster());
     long held = fences.position();
-    boolean agrees = absorb(reply);
+    boolean agrees = absorb(fences, reply, listener::fetched);
     quorum.count(number, reply, held, agrees);
     if (!agrees) {
       return;
@@ -289,7 +290,7 @@ final class Barrier {
       // Some node has been replaced or retired, and only the authority knows whether this one has.
       route.answered(reply.getRound());
       requestOfAll();
-    } else if (absorb(reply)) {
+    } else if (absorb(fences, reply, listener::fetched)) {
       route.answered(reply.getRound());
       passed = Math.max(passed, reply.getRound());
       overdue.passed(passed, loop.nanos());
@@ -298,7 +299,7 @@ final class Barrier {
   }
 
   /** Appends the reply's new fences. Returns false if its chain is not the node's. */
-  private boolean absorb(BarrierReply reply) {
+  static boolean absorb(FenceLog fences, BarrierReply reply, Consumer<List<Fence>> fetched) {
     LogHead through = reply.getThrough();
     long lacking = through.getPosition() - fences.position();
     if (lacking <= 0) {
@@ -309,7 +310,7 @@ final class Barrier {
     if (!fences.appendIfItGives(fresh, through)) {
       return false;
     }
-    listener.fetched(fresh);
+    fetched.accept(fresh);
     return true;
   }
 }

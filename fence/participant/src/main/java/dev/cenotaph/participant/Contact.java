@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Loop;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Notices that the node can only refuse: no barrier has passed for as long as a request waits for
@@ -13,6 +14,8 @@ final class Contact {
   private final long deadlineNanos;
   private long passed;
   private long passedAt;
+  private volatile long heardAt;
+  private volatile boolean heard;
   private volatile boolean lost;
 
   Contact(Loop loop, HeldLease lease, Duration deadline) {
@@ -26,8 +29,26 @@ final class Contact {
     if (passedRound > passed) {
       passed = passedRound;
       passedAt = loop.nanos();
+      heard();
     }
     lost = loop.nanos() - passedAt >= deadlineNanos && !lease.covers();
+  }
+
+  /** Notes that a majority of the authority has answered. */
+  void heard() {
+    heardAt = loop.nanos();
+    heard = true;
+  }
+
+  /** Empty until a majority has answered. Any thread may call. */
+  Optional<Duration> silence() {
+    return heard ? Optional.of(Duration.ofNanos(loop.nanos() - heardAt)) : Optional.empty();
+  }
+
+  /** Forgets what a standby heard, so that its silence is that of its incarnation. */
+  void reset() {
+    heard = false;
+    passedAt = loop.nanos();
   }
 
   /** Any thread may call. */

@@ -11,6 +11,8 @@ import java.util.List;
  * from the fences just before the call. So that a late sweep cannot hit a reopened subject's new
  * rows, the store either applies its writes on that same loop, or checks the fence again inside the
  * transaction that deletes.
+ *
+ * <p>If another process keeps the rows, implement {@link RemoteEngine}.
  */
 public interface Engine {
   /**

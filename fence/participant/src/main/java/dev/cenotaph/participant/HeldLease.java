@@ -28,6 +28,7 @@ final class HeldLease {
   private long passed;
   private long waitingSince;
   private long endsAt;
+  private long earlierLeaseNanos;
   private long earlierLeasesEndAt;
   private @Nullable LongSupplier installed;
 
@@ -56,10 +57,10 @@ final class HeldLease {
     return endsAt;
   }
 
-  /** The incarnation is acknowledged, so an earlier one can renew no more. */
+  /** An earlier incarnation can renew its lease until this one's first round has passed. */
   void begin(Duration longestEarlier) {
     // Doubled, because that process may run on another machine's clock.
-    earlierLeasesEndAt = loop.nanos() + 2 * longestEarlier.toNanos();
+    earlierLeaseNanos = 2 * longestEarlier.toNanos();
   }
 
   /** Adds this node's claim to a round that is about to be sent. */
@@ -73,10 +74,14 @@ final class HeldLease {
         LeaseClaim.newBuilder()
             .setLengthMs(lengthMs())
             .setUninstalled(installed == null ? 0 : request.getPosition() - installed.getAsLong())
-            .setEarlierMayHold(loop.nanos() - earlierLeasesEndAt < 0));
+            .setEarlierMayHold(passed == 0 || loop.nanos() - earlierLeasesEndAt < 0)
+            .setStarting(terms != null && passed == 0));
   }
 
   void passed(long round) {
+    if (passed == 0) {
+      earlierLeasesEndAt = loop.nanos() + earlierLeaseNanos;
+    }
     passed = round;
     if (terms != null && sent - round < ROUNDS_REMEMBERED) {
       endsAt = sentAt[slot(round)] + terms.length().toNanos();

@@ -20,9 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes a node from its start to serving, and keeps its {@link Condition}.
  *
- * <p>It commits a new incarnation, compares the engine's progress with what the node has confirmed,
- * fetches the fences that it lacks, and sweeps again whatever a restore brought back. Then, once
- * the store has opened, it serves. Gate loop only, except where it says otherwise.
+ * <p>It shuts out earlier writers, commits a new incarnation, compares the engine's progress with
+ * what the node has confirmed, fetches the fences that it lacks, and sweeps again whatever a
+ * restore brought back. Then, once the store has opened, it serves. Gate loop only, except where it
+ * says otherwise.
  */
 final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private static final Logger LOG = LoggerFactory.getLogger(LifeCycle.class);
@@ -74,6 +75,16 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   void begin() {
     parts.audit.unspool();
     tick();
+  }
+
+  void takeOver() {
+    parts.follower.stop();
+    parts.contact.reset();
+    // The progress is read afterwards, when no earlier incarnation can add to it.
+    parts.ownership.take(this::start);
+  }
+
+  private void start() {
     parts
         .tools
         .engineWorker()
@@ -101,7 +112,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
           switch (reply.getStanding()) {
             case CURRENT -> survey(Positions.from(request.getProgress()), reply);
             case SUPERSEDED ->
-                incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build());
+                parts.ownership.ifStillHeld(
+                    () ->
+                        incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build()));
             default -> {
               standing = Standing.UNREGISTERED;
               parts.loop.schedule(WHILE_UNREGISTERED, () -> incarnate(request));
@@ -252,7 +265,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
       parts.relay.release();
     }
     parts.gate.release();
-    if (parts.mirror != null) {
+    if (parts.mirror != null && parts.ownership.taken()) {
       parts.mirror.advance(condition);
     }
     if (saga != null && parts.barrier.passed() > 0 && inGoodStanding()) {

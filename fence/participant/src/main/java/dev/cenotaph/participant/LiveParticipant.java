@@ -48,6 +48,11 @@ public final class LiveParticipant implements AutoCloseable {
   private final Participant participant;
 
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics) {
+    this(config, store, metrics, false);
+  }
+
+  /** With {@code standby}, it begins as {@link Participant#standBy} does. */
+  public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, boolean standby) {
     this.metrics = metrics;
     link = new GrpcAuthorityLink(config, gateThread, metrics);
     Environment env =
@@ -59,12 +64,12 @@ public final class LiveParticipant implements AutoCloseable {
             link,
             new SecureRandom(),
             metrics);
+    Identity identity = Identity.of(config);
+    var storage = new Participant.Storage(store.engine, store.verifier, store.custody);
     participant =
-        Participant.start(
-            Identity.of(config),
-            Settings.DEFAULT,
-            env,
-            new Participant.Storage(store.engine, store.verifier, store.custody));
+        standby
+            ? Participant.standBy(identity, Settings.DEFAULT, env, storage)
+            : Participant.start(identity, Settings.DEFAULT, env, storage);
     gauge("cenotaph.node.serving", () -> isIn(Condition.SERVING));
     gauge("cenotaph.node.quarantined", () -> isIn(Condition.QUARANTINED));
     gauge("cenotaph.node.diverged", () -> isIn(Condition.DIVERGED));

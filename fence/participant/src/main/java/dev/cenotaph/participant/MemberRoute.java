@@ -14,7 +14,7 @@ final class MemberRoute {
   /** Every member may send a few fences. Only one at a time is asked for many. */
   static final int FEW_FENCES = 32;
 
-  private static final int MANY_FENCES = 8192;
+  static final int MANY_FENCES = 8192;
 
   /** A member with this many rounds unanswered is asked only at the pace of resending. */
   private static final int WINDOW = 64;

@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,8 +43,30 @@ public final class Participant {
   /** The same, for a store that can be patrolled and purged too. */
   public static Participant start(
       Identity identity, Settings settings, Environment env, Storage storage) {
+    return begin(identity, settings, env, storage, LifeCycle::takeOver);
+  }
+
+  /**
+   * The same, but until {@link #takeOver} it only follows the fence log and ships its spool. It
+   * does not call the engine, or disturb the process that is in charge.
+   */
+  public static Participant standBy(
+      Identity identity, Settings settings, Environment env, Storage storage) {
+    return begin(identity, settings, env, storage, life -> life.parts.follower.start());
+  }
+
+  private static Participant begin(
+      Identity identity,
+      Settings settings,
+      Environment env,
+      Storage storage,
+      Consumer<LifeCycle> then) {
     LifeCycle life = new LifeCycle(identity, settings, env, storage);
-    life.parts.loop.execute(life::begin);
+    life.parts.loop.execute(
+        () -> {
+          life.begin();
+          then.accept(life);
+        });
     return new Participant(identity.node(), life);
   }
 
@@ -51,6 +74,24 @@ public final class Participant {
     this.node = node;
     this.life = life;
     parts = life.parts;
+  }
+
+  /** Makes a standby its node's next incarnation. Call it once. */
+  public void takeOver() {
+    parts.loop.execute(life::takeOver);
+  }
+
+  /** Completes once earlier writers are shut out, and fails if the first attempt at that does. */
+  public CompletableFuture<Void> ownsStore() {
+    return parts.ownership.firstAttempt().copy();
+  }
+
+  /**
+   * How long ago a majority of the authority last agreed with the node's fences. Empty if none has,
+   * since the start or the takeover.
+   */
+  public Optional<Duration> silence() {
+    return parts.contact.silence();
   }
 
   public Gate gate() {

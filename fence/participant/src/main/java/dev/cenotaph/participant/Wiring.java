@@ -20,6 +20,8 @@ final class Wiring {
   final DivergenceWatch divergence;
   final FencedGate gate;
   final SweepPass.Tools tools;
+  final StoreOwnership ownership;
+  final FenceFollower follower;
   final @Nullable Mirror mirror;
 
   Wiring(
@@ -60,6 +62,8 @@ final class Wiring {
     Admission admission = new Admission(loop, new Judge(fences), drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, rhythm, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
+    ownership = new StoreOwnership(storage.engine(), engineWorker);
+    follower = new FenceFollower(loop, link, fences, identity.node(), contact::heard);
     tools =
         new SweepPass.Tools(
             storage.engine(),

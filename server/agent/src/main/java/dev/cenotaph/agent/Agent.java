@@ -11,14 +11,18 @@ import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
+import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.rpc.FenceCopyService;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Servers;
 import io.grpc.Server;
+import io.micrometer.core.instrument.Gauge;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -33,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * store is lost or rolled back. A {@code main} is one line:
  *
  * <pre>{@code NodeProcess.run(args, node -> Agent.start(node, MyStore::open));}</pre>
+ *
+ * <p>If the node has two agents, each begins every incarnation as a standby, and takes over only
+ * when the store's heartbeat stands still. So one that is deposed leaves its successor alone.
  */
 public final class Agent {
   /** The present incarnation's gate, and the loop on which its engine is called. */
@@ -55,23 +62,33 @@ public final class Agent {
   private static final int BRISK_POLLS = 200;
   private static final Duration AFTER_LOSS = Duration.ofSeconds(1);
 
+  private static final Front NO_FRONT = (routes, access) -> {};
+
   private final Node node;
+  private final boolean admitsWrites;
+  private final boolean paired;
+  private final TakeoverTimer takeover;
   private final ExternalStore.Opener opener;
   private final AtomicReference<Participant> newest = new AtomicReference<>();
   private volatile @Nullable AgentIncarnation session;
   private volatile String trouble = "it is starting";
+  private volatile boolean standingBy;
 
   /** An interrupt alone is not enough, because a store's driver may swallow it. */
   private volatile boolean stopping;
 
-  private Agent(Node node, ExternalStore.Opener opener) {
+  private Agent(Node node, ExternalStore.Opener opener, boolean admitsWrites) {
+    NodeConfig config = node.config();
+    this.admitsWrites = admitsWrites;
+    paired = config.cluster().processesOf(config.self().identity()).size() > 1;
+    takeover = new TakeoverTimer(Identity.of(config).store().lease(), config.self().standby());
     this.node = node;
     this.opener = opener;
   }
 
   /** Starts listening at once, and connects to the store in the background. */
   public static Closeable start(Node node, ExternalStore.Opener opener) throws IOException {
-    return start(node, opener, (routes, access) -> {});
+    return start(node, opener, NO_FRONT);
   }
 
   /** The same, with routes of the store's own. */
@@ -83,7 +100,9 @@ public final class Agent {
         store != null && config.cluster().store(store).kind() == StoreKind.EXTERNAL,
         "%s is not a node of an external store",
         config.name());
-    Agent agent = new Agent(node, opener);
+    Agent agent = new Agent(node, opener, !front.equals(NO_FRONT));
+    Gauge.builder("cenotaph.agent.standing.by", () -> agent.standingBy ? 1 : 0)
+        .register(node.meters());
     Closer closer = Closer.create();
     try {
       GatedReads reads = closer.register(new GatedReads(config, agent::current));
@@ -100,7 +119,7 @@ public final class Agent {
               node,
               agent::serving,
               routes -> {
-                new AgentRoutes(reads).addTo(routes);
+                new AgentRoutes(reads, () -> agent.standingBy).addTo(routes);
                 front.addTo(routes, () -> agent.current().access());
               });
       closer.register(http::close);
@@ -128,7 +147,8 @@ public final class Agent {
     AgentIncarnation now = session;
     if (now == null) {
       throw new GateClosedException(
-          GateClosedException.Kind.UNVERIFIED, "The agent has no store: " + trouble);
+          GateClosedException.Kind.UNVERIFIED,
+          standingBy ? "This agent is standing by" : "The agent has no store: " + trouble);
     }
     return now;
   }
@@ -136,7 +156,12 @@ public final class Agent {
   private void keepRunning() {
     try {
       while (true) {
-        try (AgentIncarnation opened = new AgentIncarnation(node, opener.open())) {
+        try (AgentIncarnation opened = open()) {
+          newest.set(opened.participant());
+          if (paired && opened.store() instanceof SharedStore shared) {
+            standBy(shared, opened.participant());
+          }
+          opened.takeCharge();
           watch(opened);
         } catch (IOException e) {
           String cause = String.valueOf(e.getMessage());
@@ -152,9 +177,45 @@ public final class Agent {
     }
   }
 
+  private AgentIncarnation open() throws IOException {
+    ExternalStore store = opener.open();
+    boolean shared = store instanceof SharedStore;
+    if (shared ? !(store.engine() instanceof RemoteEngine) : node.config().self().standby()) {
+      Fatal.halt(
+          "Stopping",
+          new IllegalStateException(
+              "Two agents need a SharedStore whose engine is a RemoteEngine"));
+    }
+    try {
+      if (admitsWrites) {
+        EarlierWriters.requireShutOut(store.engine(), Path.of(node.config().self().dataDir()));
+      }
+    } catch (IOException e) {
+      store.close();
+      throw e;
+    }
+    return new AgentIncarnation(node, store, paired && shared);
+  }
+
+  private void standBy(SharedStore store, Participant follower)
+      throws IOException, InterruptedException {
+    takeover.restart();
+    String beat = store.lastBeat();
+    LOG.info("{} is standing by", node.config().name());
+    standingBy = true;
+    try {
+      while (!takeover.due(beat, follower.silence(), System.nanoTime())) {
+        rest(POLL);
+        beat = store.lastBeat();
+      }
+    } finally {
+      standingBy = false;
+    }
+    LOG.info("No agent is at work on the store, so {} takes over", node.config().name());
+  }
+
   private void watch(AgentIncarnation opened) throws IOException, InterruptedException {
     session = opened;
-    newest.set(opened.participant());
     trouble = "it is starting";
     node.meters().counter("cenotaph.agent.incarnations").increment();
     try {
@@ -168,7 +229,15 @@ public final class Agent {
           rest(idlePolls++ < BRISK_POLLS ? BRISK_POLL : POLL);
         }
       }
-      Fatal.halt("Stopping", new IllegalStateException("Another agent has started as this node"));
+      if (!paired || !(opened.store() instanceof SharedStore)) {
+        Fatal.halt("Stopping", new IllegalStateException("Another agent has started as this node"));
+      }
+      // A successor shuts this agent out before it starts, so on the same store this throws.
+      opened.store().check();
+      takeover.holdUntilBeat();
+      throw new IOException(
+          "the other agent is in charge of a different server; this one will not take over until"
+              + " it sees that agent's heartbeat");
     } finally {
       session = null;
     }

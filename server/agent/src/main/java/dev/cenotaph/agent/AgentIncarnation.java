@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.Node;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +34,12 @@ final class AgentIncarnation implements Closeable {
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
   private final ExternalStore store;
   private final Participant participant;
+  private final boolean standby;
+  private final String id = UUID.randomUUID().toString();
 
-  /** Takes charge of the store. */
-  AgentIncarnation(Node node, ExternalStore store) {
+  /** Begins to take charge of the store, unless it is a {@code standby}. */
+  AgentIncarnation(Node node, ExternalStore store, boolean standby) {
+    this.standby = standby;
     this.store = store;
     NodeConfig.Folders folders = requireNonNull(node.config().folders());
     parts.register(engineLoop::close);
@@ -48,11 +53,31 @@ final class AgentIncarnation implements Closeable {
                 Path.of(folders.log(), "fences"),
                 Path.of(folders.auditSpool()),
                 store.custody()),
-            node.meters());
+            node.meters(),
+            standby);
     parts.register(live::close);
     parts.register(store);
     participant = live.participant();
     participant.open();
+  }
+
+  /** Returns once earlier writers are shut out, and the store may be used. */
+  void takeCharge() throws IOException, InterruptedException {
+    if (standby) {
+      participant.takeOver();
+    }
+    try {
+      participant.ownsStore().get();
+    } catch (ExecutionException e) {
+      throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+    }
+    if (standby && store instanceof SharedStore shared) {
+      parts.register(new Heartbeat(shared, participant));
+    }
+  }
+
+  ListCursors cursors() {
+    return new ListCursors(store.lineage().orElse(id));
   }
 
   ExternalStore store() {

@@ -9,19 +9,21 @@ import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** An agent's HTTP API: how it stands, and a subject's raw count. */
 final class AgentRoutes {
   private final GatedReads reads;
+  private final BooleanSupplier standingBy;
 
-  AgentRoutes(GatedReads reads) {
+  AgentRoutes(GatedReads reads, BooleanSupplier standingBy) {
+    this.standingBy = standingBy;
     this.reads = reads;
   }
 
   void addTo(Routes routes) {
-    routes.get(
-        "/v1/status", context -> answer(context, reads::status), Role.OPERATOR, Role.AUDITOR);
+    routes.get("/v1/status", context -> answer(context, this::status), Role.OPERATOR, Role.AUDITOR);
     routes.get(
         "/v1/subjects/{subject}/count",
         context ->
@@ -29,6 +31,10 @@ final class AgentRoutes {
         Role.OPERATOR,
         Role.AUDITOR,
         Role.WRITER);
+  }
+
+  private Object status() {
+    return standingBy.getAsBoolean() ? Map.of("not_serving", "standing by") : reads.status();
   }
 
   private static void answer(Context context, Supplier<Object> body) {

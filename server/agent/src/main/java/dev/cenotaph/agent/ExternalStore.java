@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It can be restarted or restored at any moment, unannounced. So it never reconnects, and each
  * of its transactions passes a {@link RewindGuard}. The {@link Agent} then opens it again, and the
  * new incarnation is quarantined if the data is old.
+ *
+ * <p>If another process keeps the rows, the engine is a {@link
+ * dev.cenotaph.participant.RemoteEngine}. To allow a second agent, implement {@link SharedStore}.
  */
 public interface ExternalStore extends Closeable {
   /** Connects. After an {@link IOException} it is called again, every second. */
@@ -49,6 +52,15 @@ public interface ExternalStore extends Closeable {
    * @param cursor empty for the first page. A malformed one is an {@link IllegalArgumentException}.
    */
   RowPage list(String subject, String cursor, int limit) throws IOException;
+
+  /**
+   * Lets an export go on through a takeover. Give a text that stays the same only while cursors
+   * stay valid, so never across a restart, restore or failover. With none, a cursor lasts for one
+   * incarnation. It is asked for after earlier writers are shut out, and must not block.
+   */
+  default Optional<String> lineage() {
+    return Optional.empty();
+  }
 
   /** The row that {@link #list} gave this key, with its whole value. */
   Optional<Row> get(String subject, String key) throws IOException;

@@ -33,7 +33,7 @@ final class GatedReads implements Closeable {
   private static final long PATIENCE_S = 30;
 
   private interface Read<T> {
-    T from(ExternalStore store, ReadFilter filter) throws IOException;
+    T from(AgentIncarnation now, ReadFilter filter) throws IOException;
   }
 
   private final Identity identity;
@@ -56,25 +56,32 @@ final class GatedReads implements Closeable {
         limit >= 0 && limit <= Limits.PAGE_ROWS, "A page has at most %s rows", Limits.PAGE_ROWS);
     return read(
         subject,
-        (store, filter) -> {
-          RowPage page = store.list(subject, cursor, limit == 0 ? Limits.PAGE_ROWS : limit);
+        (now, filter) -> {
+          ListCursors cursors = now.cursors();
+          RowPage page =
+              now.store()
+                  .list(subject, cursors.open(cursor), limit == 0 ? Limits.PAGE_ROWS : limit);
           if (filter.deadThrough(subject) == Long.MAX_VALUE) {
             return RowPage.getDefaultInstance();
           }
           List<Row> shown = page.getRowsList().stream().filter(row -> shows(filter, row)).toList();
-          return page.toBuilder().clearRows().addAllRows(shown).build();
+          return page.toBuilder()
+              .clearRows()
+              .addAllRows(shown)
+              .setNext(cursors.seal(page.getNext()))
+              .build();
         });
   }
 
   CompletableFuture<Optional<Row>> get(String subject, String key) {
     return read(
-        subject, (store, filter) -> store.get(subject, key).filter(row -> shows(filter, row)));
+        subject, (now, filter) -> now.store().get(subject, key).filter(row -> shows(filter, row)));
   }
 
   /** From the verifier, beneath the read filter. */
   CompletableFuture<Long> count(String subject) {
     List<Target> all = List.of(new Target(subject, Long.MAX_VALUE));
-    return read(subject, (store, filter) -> store.verifier().count(all)[0]);
+    return read(subject, (now, filter) -> now.store().verifier().count(all)[0]);
   }
 
   /** Completes once the store itself holds every erasure acknowledged before the call. */
@@ -102,7 +109,7 @@ final class GatedReads implements Closeable {
                 .read(
                     filter ->
                         CompletableFuture.supplyAsync(
-                            () -> Io.call(() -> read.from(now.store(), filter)), readers)));
+                            () -> Io.call(() -> read.from(now, filter)), readers)));
   }
 
   private <T> CompletableFuture<T> inSession(

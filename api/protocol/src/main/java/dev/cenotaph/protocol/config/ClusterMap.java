@@ -8,8 +8,14 @@ public record ClusterMap(String id, List<StoreSpec> stores, List<NodeSpec> nodes
     return nodes.stream().filter(node -> node.store() == null).toList();
   }
 
+  /** One for each shard, so no standby. */
   public List<NodeSpec> nodesOf(String store) {
-    return nodes.stream().filter(node -> store.equals(node.store())).toList();
+    return nodes.stream().filter(node -> store.equals(node.store()) && !node.standby()).toList();
+  }
+
+  /** The node, and then its standby if it has one. */
+  public List<NodeSpec> processesOf(String node) {
+    return nodes.stream().filter(process -> process.identity().equals(node)).toList();
   }
 
   public StoreSpec store(String name) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Where one node is.
  *
  * @param store null for an authority node
- * @param shard the number that ends the node's name
+ * @param name for the second agent of an external store's node, that node's and {@code -standby}
+ * @param shard the number in the node's name
  * @param http the base URL of its HTTP API
  * @param rpc host and port of its gRPC API
  * @param frames host and port at which it serves the same API as frames, or null if it does not
@@ -24,6 +25,12 @@ public record NodeSpec(
     List<String> raft,
     String dataDir,
     String pidFile) {
+  private static final String STANDBY = "-standby";
+
+  public static String standbyName(String node) {
+    return node + STANDBY;
+  }
+
   /** A node that is reached over gRPC alone. */
   public NodeSpec(
       String name,
@@ -35,5 +42,15 @@ public record NodeSpec(
       String dataDir,
       String pidFile) {
     this(name, store, shard, http, rpc, null, raft, dataDir, pidFile);
+  }
+
+  /** Whether it is laid out as a second agent. Either agent may be the one in charge. */
+  public boolean standby() {
+    return name.endsWith(STANDBY);
+  }
+
+  /** The node that it is to the authority. Two agents are one node, with one token. */
+  public String identity() {
+    return standby() ? name.substring(0, name.length() - STANDBY.length()) : name;
   }
 }

@@ -209,8 +209,9 @@ public final class AuthorityRecovery implements Closeable {
     }
     for (StoreCopy copy : survey.stores()) {
       recover.addRunning(copy.status());
-      if (copy.status().getLeaseMs() > recover.getLeasesMsOrDefault(copy.name(), 0)) {
-        recover.putLeasesMs(copy.name(), copy.status().getLeaseMs());
+      String node = config.cluster().node(copy.name()).identity();
+      if (copy.status().getLeaseMs() > recover.getLeasesMsOrDefault(node, 0)) {
+        recover.putLeasesMs(node, copy.status().getLeaseMs());
       }
     }
     state.apply(Change.newBuilder().setBy(order.by).setRecover(recover));

@@ -50,6 +50,10 @@ public final class Barriers {
     if (!replica.group().caughtUp()) {
       return Optional.empty();
     }
+    if (request.getLease().getStarting()
+        && !replica.read(view -> view.hasStarted(request.getFrom())).orElse(false)) {
+      return Optional.empty();
+    }
     // An answer that sends a node back to Start gives no lease, and its report counts for none.
     boolean mayLease = replica.read(view -> !view.recoveredSince(request.getFrom())).orElse(true);
     if (mayLease && leases.answering(request, replica) && leases.holdingBack()) {

@@ -37,8 +37,10 @@ public final class Participants {
           new ConflictException(
               "This authority serves cluster " + clusterId + ", not " + request.getClusterId()));
     }
-    return access
-        .acknowledge(Change.newBuilder().setStart(request).build())
+    Change start = Change.newBuilder().setStart(request).build();
+    // An acknowledgement can wait out the lease of the very process that this one replaces, and
+    // the store would be closed by then.
+    return (request.getLeaseMs() > 0 ? access.commit(start) : access.acknowledge(start))
         .thenApply(Outcome::getStarted);
   }
 

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.state;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
@@ -7,6 +9,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /** The time since the authority's last recovery, or since its first start. */
 record Era(Stamp began) {
@@ -37,7 +40,11 @@ record Era(Stamp began) {
     for (FenceCopyReply answer : running) {
       Member member = registry.member(answer.getFrom().getNode());
       if (member != null) {
-        answers.put(member.number(), answer);
+        // A standby answers under its node's name too.
+        answers.merge(
+            member.number(),
+            answer,
+            BinaryOperator.maxBy(comparingLong(reply -> reply.getFrom().getNumber())));
       }
     }
     for (int i = 0; i < nodes.size(); i++) {

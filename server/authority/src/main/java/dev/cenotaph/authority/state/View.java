@@ -138,6 +138,15 @@ public final class View {
     return era.follows(from);
   }
 
+  /** Whether this view includes the incarnation's start. */
+  public boolean hasStarted(Incarnation from) {
+    Member member = completion.registry().member(from.getNode());
+    return recoveredSince(from)
+        || (member != null
+            && from.getEra() == era.number()
+            && from.getNumber() <= completion.nodes().get(member.number()).incarnation());
+  }
+
   public Standing standing(Incarnation from) {
     Member member = completion.registry().member(from.getNode());
     if (member == null) {
