@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.AckRequest;
@@ -49,6 +50,7 @@ public final class StoreClient {
 
   private final StoreSpec spec;
   private final List<Shard> shards;
+  private final ShardMap shardMap;
   private final Duration deadline;
   private final Executor uploads;
   private final int maxValueBytes;
@@ -56,6 +58,7 @@ public final class StoreClient {
   StoreClient(StoreSpec spec, List<Shard> shards, Duration deadline, Executor uploads) {
     this.spec = spec;
     this.shards = shards;
+    shardMap = new ShardMap(shards.size());
     this.deadline = deadline;
     this.uploads = uploads;
     maxValueBytes = spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
@@ -268,7 +271,7 @@ public final class StoreClient {
   }
 
   private Shard owner(String subject) {
-    return shards.get(Ids.shard(subject, shards.size()));
+    return shards.get(shardMap.shardOf(subject));
   }
 
   private static GetRequest getRequest(String subject, String key) {

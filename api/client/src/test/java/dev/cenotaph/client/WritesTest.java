@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -88,7 +88,8 @@ class WritesTest {
     for (int shard = 0; shard < shards.length; shard++) {
       assertThat(shards[shard].keys()).isSorted().doesNotHaveDuplicates();
       assertThat(shards[shard].writes)
-          .extracting(received -> Ids.shard(received.write().getSubject(), shards.length))
+          .extracting(
+              received -> new ShardMap(shards.length).shardOf(received.write().getSubject()))
           .containsOnly(shard);
     }
   }

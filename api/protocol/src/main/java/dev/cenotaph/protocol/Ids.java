@@ -1,7 +1,5 @@
 package dev.cenotaph.protocol;
 
-import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for subject ids and row keys. */
@@ -33,16 +31,6 @@ public final class Ids {
   /** Returns a valid row key, or throws {@link IllegalArgumentException} naming the cause. */
   public static String key(String key) {
     return check("A row key ", key);
-  }
-
-  /** The shard that owns a subject: the CRC-32 of its id, modulo the number of shards. */
-  public static int shard(String subject, int shards) {
-    if (shards == 1) {
-      return 0;
-    }
-    CRC32 crc = new CRC32();
-    crc.update(subject.getBytes(StandardCharsets.ISO_8859_1));
-    return (int) (crc.getValue() % shards);
   }
 
   private static String check(String what, String id) {

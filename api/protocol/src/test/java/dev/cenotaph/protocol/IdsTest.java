@@ -21,6 +21,6 @@ class IdsTest {
 
   @Test
   void shardsByTheStandardCrc() {
-    assertThat(Ids.shard("123456789", 1000)).isEqualTo((int) (0xcbf43926L % 1000));
+    assertThat(new ShardMap(1000).shardOf("123456789")).isEqualTo((int) (0xcbf43926L % 1000));
   }
 }

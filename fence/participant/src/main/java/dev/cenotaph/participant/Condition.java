@@ -12,5 +12,7 @@ public enum Condition {
   /** Another process has started as this node. This is final. */
   SUPERSEDED,
   /** The authority does not list this node's store. */
-  UNREGISTERED
+  UNREGISTERED,
+  /** The node's configuration gives its store another number of shards than the registry does. */
+  MISCONFIGURED
 }

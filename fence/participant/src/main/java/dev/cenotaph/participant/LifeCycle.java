@@ -43,6 +43,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private final @Nullable Custody custody;
   private @Nullable Saga saga;
   private volatile @Nullable Maintenance watch;
+  private volatile @Nullable String misconfiguration;
   private long incarnation;
   private Standing standing = Standing.CURRENT;
   private boolean opened;
@@ -65,6 +66,11 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   /** Empty until the node has its incarnation. Any thread may call. */
   Optional<Maintenance> watch() {
     return Optional.ofNullable(watch);
+  }
+
+  /** Any thread may call. */
+  @Nullable String misconfiguration() {
+    return misconfiguration;
   }
 
   void open() {
@@ -115,12 +121,22 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
                 parts.ownership.ifStillHeld(
                     () ->
                         incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build()));
+            case MISCONFIGURED -> misconfigured(reply);
             default -> {
               standing = Standing.UNREGISTERED;
               parts.loop.schedule(WHILE_UNREGISTERED, () -> incarnate(request));
             }
           }
         });
+  }
+
+  private void misconfigured(StartReply reply) {
+    misconfiguration =
+        ("Its configuration gives %s %d shards, but the authority's registry has %d."
+                + " Correct the node's configuration and restart it")
+            .formatted(identity.store().name(), identity.store().shards(), reply.getShards());
+    LOG.error("{} is refused. {}", identity.node(), misconfiguration);
+    stand(Standing.MISCONFIGURED);
   }
 
   /**
@@ -191,6 +207,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     parts.divergence.judge(parts.fences.position(), record.getHead());
     parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     parts.barrier.begin(self);
+    parts.logMarks.begin(receipts, record.getCustody());
     advance();
   }
 
@@ -209,6 +226,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             requireNonNull(watch).rejoin(record.getCustody(), withdrawn);
             parts.divergence.judge(parts.fences.position(), record.getHead());
             parts.barrier.rejoin(self(record));
+            parts.logMarks.rejoin();
+          } else if (standing == Standing.MISCONFIGURED) {
+            misconfigured(record);
           }
           advance();
         });
@@ -218,6 +238,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     return StartRequest.newBuilder()
         .setClusterId(identity.clusterId())
         .setNode(identity.node())
+        .setShards(identity.store().shards())
         .setBootId(parts.bootId);
   }
 
@@ -226,6 +247,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         .setNode(identity.node())
         .setNumber(record.getIncarnation())
         .setEra(record.getEra())
+        .setShards(identity.store().shards())
         .build();
   }
 
@@ -282,6 +304,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
       return switch (standing) {
         case SUPERSEDED -> Condition.SUPERSEDED;
         case RECOVERED -> Condition.STARTING;
+        case MISCONFIGURED -> Condition.MISCONFIGURED;
         default -> Condition.UNREGISTERED;
       };
     }

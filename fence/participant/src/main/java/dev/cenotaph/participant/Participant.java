@@ -136,6 +136,15 @@ public final class Participant {
     return parts.contact.lost();
   }
 
+  /** If the node is {@link Condition#MISCONFIGURED}, what is wrong. */
+  public @Nullable String misconfiguration() {
+    return life.misconfiguration();
+  }
+
+  public LogMarks logMarks() {
+    return parts.logMarks;
+  }
+
   public Status status() {
     return life.status();
   }

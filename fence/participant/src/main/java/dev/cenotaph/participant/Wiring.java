@@ -19,6 +19,7 @@ final class Wiring {
   final Relay relay;
   final DivergenceWatch divergence;
   final FencedGate gate;
+  final LogMarks logMarks;
   final SweepPass.Tools tools;
   final StoreOwnership ownership;
   final FenceFollower follower;
@@ -31,6 +32,7 @@ final class Wiring {
       Participant.Storage storage,
       LifeCycle node) {
     loop = env.loops().apply(Participant.GATE_LOOP);
+    logMarks = new LogMarks(loop);
     bootId = env.random().nextLong();
     fences = new FenceLog(env.fenceDisk(), identity.clusterId());
     spool = new Spool(env.spoolDisk());

@@ -8,9 +8,11 @@ import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.store.data.Fencing;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -22,12 +24,44 @@ import java.util.function.Function;
 final class ScriptedFencing implements Fencing, Gate {
   private final ThreadLoop loop = new ThreadLoop("gate");
   private final Set<String> erased;
+  private final NodeRecord record;
+  private final Optional<LogMark> logAtStart;
   private final long incarnation;
   private volatile boolean open;
 
-  ScriptedFencing(Set<String> erased, long incarnation) {
+  /** What the authority keeps of one node. */
+  static final class NodeRecord {
+    volatile boolean reachable = true;
+    long incarnation;
+    volatile Optional<LogMark> log = Optional.of(LogMark.getDefaultInstance());
+  }
+
+  ScriptedFencing(Set<String> erased, NodeRecord record) {
     this.erased = erased;
-    this.incarnation = incarnation;
+    this.record = record;
+    incarnation = record.reachable ? ++record.incarnation : 0;
+    logAtStart = record.log;
+  }
+
+  @Override
+  public String misconfiguration() {
+    return null;
+  }
+
+  @Override
+  public CompletableFuture<Optional<LogMark>> recordedLog() {
+    return incarnation > 0
+        ? CompletableFuture.completedFuture(logAtStart)
+        : new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<Void> recordLog(LogMark mark) {
+    if (!record.reachable) {
+      return new CompletableFuture<>();
+    }
+    record.log = Optional.of(mark);
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

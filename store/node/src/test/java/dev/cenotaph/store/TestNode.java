@@ -54,12 +54,12 @@ final class TestNode implements AutoCloseable {
   record Outcome(String name) {}
 
   final Set<String> erased;
+  final ScriptedFencing.NodeRecord record = new ScriptedFencing.NodeRecord();
   Schedule schedule = Schedule.DEFAULT;
   private final Path dir;
   private final String store;
   private final StoreKind kind;
   private final AtomicInteger primaryPort;
-  private final AtomicInteger incarnations = new AtomicInteger();
   private StoreNode node;
   private Server server;
   private volatile LiveParticipant.Store session;
@@ -148,7 +148,7 @@ final class TestNode implements AutoCloseable {
             tuning,
             opened -> {
               session = opened;
-              fencing = new ScriptedFencing(erased, incarnations.incrementAndGet());
+              fencing = new ScriptedFencing(erased, record);
               return fencing;
             },
             nanos -> {});

@@ -8,8 +8,10 @@ import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.Fencing;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +54,21 @@ public final class UngatedStoreMain {
     public <W extends Claim> CompletableFuture<Void> replay(
         List<W> records, long fencePosition, Function<List<W>, CompletionStage<?>> apply) {
       return real.gate().replay(records, fencePosition, apply);
+    }
+
+    @Override
+    public String misconfiguration() {
+      return real.misconfiguration();
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogMark>> recordedLog() {
+      return real.recordedLog();
+    }
+
+    @Override
+    public CompletableFuture<Void> recordLog(LogMark mark) {
+      return real.recordLog(mark);
     }
 
     @Override

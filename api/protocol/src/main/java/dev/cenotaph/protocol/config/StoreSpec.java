@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.ShardMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,13 @@ public record StoreSpec(
 
   public StoreSpec on(Schedule chosen) {
     return new StoreSpec(name, kind, shards, primary, lease, chosen);
+  }
+
+  /**
+   * Who owns each subject, as configured. The authority refuses a node whose map is not its own.
+   */
+  public ShardMap shardMap() {
+    return new ShardMap(shards);
   }
 
   public String nodeName(int shard) {

@@ -44,12 +44,14 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   @Override
   public void start(StartRequest request, StreamObserver<StartReply> reply) {
     requireSelf(Callers.require(Role.NODE), request.getNode());
+    requireShards(request.getShards());
     Replies.send(node.participants().start(request), reply);
   }
 
   @Override
   public void confirm(Receipt receipt, StreamObserver<ReceiptReply> reply) {
     requireSelf(Callers.require(Role.NODE), receipt.getFrom().getNode());
+    requireShards(receipt.getFrom().getShards());
     Replies.send(node.participants().confirm(receipt), reply);
   }
 
@@ -63,6 +65,14 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   public void record(RefusalBatch batch, StreamObserver<RecordReply> reply) {
     requireSelf(Callers.require(Role.NODE), batch.getNode());
     Replies.send(recorder.apply(batch).thenApply(done -> RecordReply.getDefaultInstance()), reply);
+  }
+
+  private static void requireShards(int shards) {
+    if (shards == 0) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("The node does not say how many shards its store has; upgrade it")
+          .asRuntimeException();
+    }
   }
 
   static void requireSelf(Grant caller, String node) {

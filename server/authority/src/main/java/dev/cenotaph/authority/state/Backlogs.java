@@ -2,7 +2,7 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.List;
 
@@ -16,14 +16,14 @@ final class Backlogs {
   private Backlogs() {}
 
   /** In shard order, as {@code shards} is, for a log that ends at {@code end}. */
-  static long[] of(List<NodeState> shards, FenceLog log, long end) {
+  static long[] of(ShardMap map, List<NodeState> shards, FenceLog log, long end) {
     List<Positions> confirmed = shards.stream().map(NodeState::confirmed).toList();
     long settled = confirmed.stream().mapToLong(Positions::watermark).min().orElse(end);
     long unread = shards.size() == 1 ? end : Math.min(end, Math.max(settled, end - NEWEST_READ));
     long[] owed = new long[shards.size()];
     long position = unread;
     for (Fence fence : log.read(unread + 1, end)) {
-      int owner = Ids.shard(fence.getSubject(), shards.size());
+      int owner = map.shardOf(fence.getSubject());
       owed[owner] += shards.get(owner).progress().contains(++position) ? 0 : 1;
     }
     for (int shard = 0; shard < owed.length; shard++) {

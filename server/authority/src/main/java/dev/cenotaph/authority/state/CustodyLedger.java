@@ -4,6 +4,7 @@ import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.PatrolPass;
@@ -39,6 +40,10 @@ final class CustodyLedger {
   NodeState started(NodeState node, StartRequest request, long atMs) {
     Kept kept = node.kept();
     NodeCustody.Builder next = kept.record().toBuilder();
+    // Starts from before logs were recorded give no number of shards, and may be replayed here.
+    if (node.incarnation() == 1 && request.getShards() != 0) {
+      next.setLog(LogMark.getDefaultInstance());
+    }
     Positions rewound = node.progress().minus(Positions.from(request.getProgress()));
     if (!rewound.isEmpty()) {
       Positions earlier = Positions.from(next.getRestoring().getRewound());
@@ -101,6 +106,7 @@ final class CustodyLedger {
       case PATROLLED ->
           next.clearPass().setLastPass(seen.getPatrolled()).setPasses(next.getPasses() + 1);
       case BACKUPS -> next.setBackups(seen.getBackups());
+      case LOG_REACHED -> next.setLog(seen.getLogReached());
       case QUARANTINE_PASSED -> {
         if (next.hasRestoring()) {
           records.putRestore(

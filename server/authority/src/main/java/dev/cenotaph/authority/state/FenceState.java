@@ -19,7 +19,6 @@ import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -183,6 +182,11 @@ public final class FenceState {
     if (member == null || member.store().hasRetired()) {
       return StartReply.newBuilder().setHead(log.head()).setStanding(Standing.UNREGISTERED);
     }
+    if (Registry.disagrees(member.store(), request.getShards())) {
+      return StartReply.newBuilder()
+          .setStanding(Standing.MISCONFIGURED)
+          .setShards(member.store().getShards());
+    }
     return nodes
         .start(member, request, atMs, () -> revision++)
         .setHead(log.head())
@@ -197,6 +201,9 @@ public final class FenceState {
     }
     if (era.follows(receipt.getFrom())) {
       return Standing.RECOVERED;
+    }
+    if (Registry.disagrees(member.store(), receipt.getFrom().getShards())) {
+      return Standing.MISCONFIGURED;
     }
     return nodes.confirm(member, receipt, atMs, revision);
   }
@@ -259,7 +266,7 @@ public final class FenceState {
         RecheckOrder.newBuilder().setNumber(++rechecks).setPosition(erasure);
     for (Registration store : registry.active().toList()) {
       orders.addRecheck(
-          store.getStore(), order.setShard(Ids.shard(subject, store.getShards())).build());
+          store.getStore(), order.setShard(Registry.shardMap(store).shardOf(subject)).build());
     }
     return Outcome.newBuilder().setRecheck(order.clearShard());
   }

@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.v1.Registration;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,9 +36,21 @@ final class Registry {
     return store.getStore() + "-" + shard;
   }
 
+  static ShardMap shardMap(Registration store) {
+    return new ShardMap(store.getShards());
+  }
+
+  /**
+   * Whether a node divides the subjects otherwise than its store does. It would pass over some of
+   * its own as other shards', and confirm them. Old entries of the Raft log give 0 for the number.
+   */
+  static boolean disagrees(Registration store, int nodesShards) {
+    return nodesShards != 0 && nodesShards != store.getShards();
+  }
+
   /** The node of a store that owns a subject. */
   static Member owner(Registration store, String subject) {
-    return new Member(store.getFirstNode() + Ids.shard(subject, store.getShards()), store);
+    return new Member(store.getFirstNode() + shardMap(store).shardOf(subject), store);
   }
 
   List<Registration> stores() {

@@ -287,7 +287,7 @@ public final class View {
     List<NodeState> shards =
         completion.nodes().subList(store.getFirstNode(), store.getFirstNode() + store.getShards());
     long end = store.hasRetired() ? store.getRetired().getPosition() : position();
-    long[] backlogs = Backlogs.of(shards, log, end);
+    long[] backlogs = Backlogs.of(Registry.shardMap(store), shards, log, end);
     List<NodeStatus> nodes = new ArrayList<>();
     for (int shard = 0; shard < store.getShards(); shard++) {
       NodeState node = shards.get(shard);

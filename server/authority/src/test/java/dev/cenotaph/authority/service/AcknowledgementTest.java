@@ -3,7 +3,6 @@ package dev.cenotaph.authority.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Fence;
@@ -112,7 +111,7 @@ class AcknowledgementTest extends AuthorityFixture {
   @Test
   void noticesFollowTheFenceLogAlone() {
     List<BarrierReply> notices = new ArrayList<>();
-    Runnable stop = node(1).barriers().listen("ledger-" + Ids.shard("a", 2), notices::add);
+    Runnable stop = node(1).barriers().listen(owner("a"), notices::add);
     complete(erase("a"), "a");
     stop.run();
     erase("b");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -92,7 +92,7 @@ abstract class AuthorityFixture {
   }
 
   static String owner(String subject) {
-    return "ledger-" + Ids.shard(subject, 2);
+    return "ledger-" + new ShardMap(2).shardOf(subject);
   }
 
   static StartRequest startRequest(String node, long bootId, long replaces) {

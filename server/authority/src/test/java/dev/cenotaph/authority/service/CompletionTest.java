@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.PositionSet;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Standing;
@@ -24,7 +24,7 @@ class CompletionTest extends AuthorityFixture {
   void onlyTheOwningShardsReceiptCounts() {
     long id = erase("a");
     confirm(receipt("search-0", id));
-    confirm(receipt("ledger-" + (1 - Ids.shard("a", 2)), id));
+    confirm(receipt("ledger-" + (1 - new ShardMap(2).shardOf("a")), id));
     assertThat(erasure(id).getPendingStoresList()).containsExactly("ledger");
 
     long other = erase("b");
@@ -38,7 +38,7 @@ class CompletionTest extends AuthorityFixture {
   @Test
   void aShardsBacklogLeavesOutTheOtherShardsErasures() {
     long id = erase("a");
-    int owner = Ids.shard("a", 2);
+    int owner = new ShardMap(2).shardOf("a");
     assertThat(answer(authority.stores()).get(0).nodes())
         .extracting(NodeStatus::backlog)
         .containsExactly(1L - owner, (long) owner);

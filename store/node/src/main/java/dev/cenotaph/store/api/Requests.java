@@ -118,7 +118,7 @@ record Requests(Store store, int shard, MeterRegistry meters) {
   }
 
   private void requireOwn(String subject) {
-    int owner = Ids.shard(Ids.subject(subject), store.spec().shards());
+    int owner = store.spec().shardMap().shardOf(Ids.subject(subject));
     if (owner != shard) {
       throw new WrongShardException(store.spec().nodeName(owner));
     }

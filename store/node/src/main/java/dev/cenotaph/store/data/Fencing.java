@@ -3,8 +3,12 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.LogMarks;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.v1.LogMark;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a store needs of its participant. */
 public interface Fencing extends AutoCloseable {
@@ -16,6 +20,15 @@ public interface Fencing extends AutoCloseable {
   Gate gate();
 
   Condition condition();
+
+  /** If the condition is {@link Condition#MISCONFIGURED}, what is wrong. */
+  @Nullable String misconfiguration();
+
+  /** See {@link LogMarks#atStart}. */
+  CompletableFuture<Optional<LogMark>> recordedLog();
+
+  /** See {@link LogMarks#record}. */
+  CompletableFuture<Void> recordLog(LogMark mark);
 
   /** Whether it has been without the authority for so long that it can only refuse. */
   boolean cutOff();
@@ -42,6 +55,21 @@ public interface Fencing extends AutoCloseable {
       @Override
       public Condition condition() {
         return live.participant().condition();
+      }
+
+      @Override
+      public @Nullable String misconfiguration() {
+        return live.participant().misconfiguration();
+      }
+
+      @Override
+      public CompletableFuture<Optional<LogMark>> recordedLog() {
+        return live.participant().logMarks().atStart();
+      }
+
+      @Override
+      public CompletableFuture<Void> recordLog(LogMark mark) {
+        return live.participant().logMarks().record(mark);
       }
 
       @Override

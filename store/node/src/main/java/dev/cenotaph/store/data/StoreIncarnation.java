@@ -121,6 +121,7 @@ public final class StoreIncarnation implements Closeable {
     return switch (condition) {
       case SERVING -> fencing.cutOff() ? StoreStatus.CUT_OFF : null;
       case STARTING -> opened ? "It is waiting for the authority" : "Its data is catching up";
+      case MISCONFIGURED -> fencing.misconfiguration();
       default -> "It is " + Ascii.toLowerCase(condition.name());
     };
   }

@@ -42,7 +42,7 @@ record WriteChecks(Identity identity) {
       return new Flaw(Cause.INVALID, "A generation must be below 2^63");
     }
     if (!identity.owns(write.subject())) {
-      int shard = Ids.shard(write.subject(), identity.store().shards());
+      int shard = identity.store().shardMap().shardOf(write.subject());
       return new Flaw(
           Cause.WRONG_SHARD, "This subject belongs to " + identity.store().nodeName(shard));
     }

@@ -3,7 +3,7 @@ package dev.cenotaph.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.IntMath;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 
 /**
  * One load machine's subjects: those that shard {@code index} of a store with {@code count} shards
@@ -30,7 +30,7 @@ public record Slice(int index, int count) {
   }
 
   boolean holds(String subject) {
-    return Ids.shard(subject, count) == index;
+    return new ShardMap(count).shardOf(subject) == index;
   }
 
   /** Whether one of a store's shards can own any of the slice's subjects. */

@@ -2,7 +2,7 @@ package dev.cenotaph.bench.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -88,7 +88,7 @@ public final class Stores {
 
   /** The node of a store that holds a subject. */
   public int owner(int store, String subject) {
-    return nodes[store][Ids.shard(subject, nodes[store].length)];
+    return nodes[store][new ShardMap(nodes[store].length).shardOf(subject)];
   }
 
   public int nodeNumber(String node) {

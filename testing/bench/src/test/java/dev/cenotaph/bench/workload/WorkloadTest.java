@@ -9,7 +9,7 @@ import dev.cenotaph.bench.faults.Targets;
 import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.bench.workload.Workload.IdShape;
 import dev.cenotaph.bench.workload.Workload.WriteBurst;
-import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -102,7 +102,7 @@ class WorkloadTest {
       Set<Integer> shards = new HashSet<>();
       for (int number = 0; number < 1000; number++) {
         assertThat(names.subjectNumber(names.subject(number))).isEqualTo(number);
-        shards.add(Ids.shard(names.subject(number), 6));
+        shards.add(new ShardMap(6).shardOf(names.subject(number)));
       }
       assertThat(shards).containsExactlyInAnyOrder(1, 3, 5);
     }

@@ -1,0 +1,58 @@
+package dev.cenotaph.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The authority's record of how far a store's own write log has reached. It is kept there because a
+ * disk that was wiped or rolled back has no way to know. Any thread may call the public methods.
+ */
+public final class LogMarks {
+  private final Loop loop;
+  private final CompletableFuture<Optional<LogMark>> atStart = new CompletableFuture<>();
+  private @Nullable Receipts receipts;
+  private @Nullable LogMark newest;
+
+  LogMarks(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** The record when this incarnation began; see {@link NodeCustody#getLog} for a missing one. */
+  public CompletableFuture<Optional<LogMark>> atStart() {
+    return atStart.copy();
+  }
+
+  /**
+   * Replaces the record, and completes at the commit. Call it after {@link #atStart} has completed,
+   * and wait for one call before making the next.
+   */
+  public CompletableFuture<Void> record(LogMark mark) {
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    loop.execute(() -> send(mark, () -> committed.complete(null)));
+    return committed;
+  }
+
+  void begin(Receipts channel, NodeCustody record) {
+    receipts = channel;
+    atStart.complete(record.hasLog() ? Optional.of(record.getLog()) : Optional.empty());
+  }
+
+  /** A recovered authority may have an older mark, or none. */
+  void rejoin() {
+    if (newest != null) {
+      send(newest, () -> {});
+    }
+  }
+
+  private void send(LogMark mark, Runnable then) {
+    newest = mark;
+    requireNonNull(receipts).observe(Observation.newBuilder().setLogReached(mark), then);
+  }
+}
