@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every erasure and reopening, in order and hash-linked, on disk with an exact index in memory. The
@@ -24,6 +26,7 @@ import java.util.stream.LongStream;
  * #position} shows it. Looking up a subject that was never erased touches no file.
  */
 public final class FenceLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FenceLog.class);
   private static final int LOAD_AT_ONCE = 16;
 
   private final Disk disk;
@@ -35,18 +38,24 @@ public final class FenceLog implements AutoCloseable {
   private volatile long noReopeningAfter;
   private volatile LogHead head;
 
-  /** Opens the log, without any tail that a crash left torn. */
+  /** Opens the log, up to the first entry that is torn or damaged. */
   public FenceLog(Disk disk, String clusterId) {
     this.disk = disk;
     origin = Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asBytes();
     List<Disk.File> files = openFiles();
     index = new FenceIndex((files.size() - 1L) * FenceSegment.CAPACITY);
+    long found = bytesOf(files);
     while (!ended()) {
       loadNextFew(files);
     }
     for (int beyond = files.size() - 1; beyond >= segments.size(); beyond--) {
       files.get(beyond).close();
       disk.delete(fileName(beyond));
+    }
+    long dropped = found - bytesOf(files.subList(0, segments.size()));
+    if (dropped > 0) {
+      LOG.warn(
+          "Dropped {} torn or damaged bytes after entry {} of the fence log", dropped, indexed);
     }
     noReopeningAfter = indexed;
     head = head(indexed, last().hash());
@@ -194,6 +203,10 @@ public final class FenceLog implements AutoCloseable {
       files.add(disk.open(fileName(files.size())));
     } while (files.get(files.size() - 1).size() > FenceSegment.CAPACITY);
     return files;
+  }
+
+  private static long bytesOf(List<Disk.File> files) {
+    return files.stream().mapToLong(Disk.File::size).sum();
   }
 
   private boolean ended() {

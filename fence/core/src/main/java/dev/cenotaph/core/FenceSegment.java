@@ -9,6 +9,8 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,10 @@ import java.util.zip.CRC32C;
  * One file of the fence log. It remembers the offset and hash at the start of every block of 64
  * entries, so that any entry or hash costs one short read. One thread appends; any may read what
  * has been appended.
+ *
+ * <p>Each entry's check depends on all before it, so nothing after a bad one can be verified, and
+ * the log ends there whether it was torn or damaged. A store node fetches the rest again. The
+ * authority compares the head with its snapshot's, and does not start if they differ.
  */
 final class FenceSegment {
   static final int CAPACITY = 1 << 18;
@@ -45,17 +51,22 @@ final class FenceSegment {
   /** The hashes before the blocks, end to end. */
   private volatile byte[] links = new byte[FenceChain.HASH_BYTES];
 
+  /** Each block's CRC-32C, so that damage after the load cannot make an erased subject live. */
+  private volatile int[] blockSums = new int[1];
+
+  private final CRC32C lastBlock = new CRC32C();
+
   private volatile Tail tail;
   private boolean sealed;
 
   @SuppressWarnings("ArrayRecordComponent") // The hash is never compared or changed through it.
-  private record Tail(int count, int bytes, byte[] hash) {}
+  private record Tail(int count, int bytes, byte[] hash, int lastBlockSum) {}
 
   /** Starts an empty segment that continues a chain, replacing whatever the file held. */
   FenceSegment(Disk.File file, byte[] hashBefore) {
     this.file = file;
     this.hashBefore = hashBefore;
-    tail = new Tail(0, HEADER_BYTES, hashBefore);
+    tail = new Tail(0, HEADER_BYTES, hashBefore, 0);
     file.truncate(0);
     write(Bytes.concat(FORMAT, hashBefore));
   }
@@ -76,7 +87,7 @@ final class FenceSegment {
     }
     whole &= startsWith(bytes, FORMAT);
     hashBefore = whole ? Arrays.copyOfRange(bytes, FORMAT.length, HEADER_BYTES) : new byte[0];
-    tail = new Tail(0, HEADER_BYTES, hashBefore);
+    tail = new Tail(0, HEADER_BYTES, hashBefore, 0);
     if (whole) {
       checksum.update(bytes);
       Optional<byte[]> vouched = seal.linksFor(checksum);
@@ -135,7 +146,9 @@ final class FenceSegment {
           }
         });
     write(Arrays.copyOf(buffer, out.getTotalBytesWritten()));
-    tail = new Tail(count + to - from, start.bytes + out.getTotalBytesWritten(), batch.links[to]);
+    int end = start.bytes + out.getTotalBytesWritten();
+    int sum = sumBlocks(buffer, start.bytes, end, count, count + to - from);
+    tail = new Tail(count + to - from, end, batch.links[to], sum);
   }
 
   /** Reads {@code count} entries, at least one, from the index {@code first}, counted from 0. */
@@ -144,7 +157,16 @@ final class FenceSegment {
     int nextBlock = (first + count - 1) / BLOCK + 1;
     int from = offsets[first / BLOCK];
     int to = nextBlock * BLOCK < end.count ? offsets[nextBlock] : end.bytes;
-    CodedInputStream in = CodedInputStream.newInstance(file.read(from, to - from));
+    byte[] blocks = file.read(from, to - from);
+    for (int block = first / BLOCK; block < nextBlock; block++) {
+      boolean last = (block + 1) * BLOCK >= end.count;
+      int blockEnd = last ? end.bytes : offsets[block + 1];
+      int found = Checksum.of(ByteBuffer.wrap(blocks), offsets[block] - from, blockEnd - from);
+      if (found != (last ? end.lastBlockSum : blockSums[block])) {
+        throw new UncheckedIOException(new IOException("The fence log is damaged on disk"));
+      }
+    }
+    CodedInputStream in = CodedInputStream.newInstance(blocks);
     List<Fence> fences = new ArrayList<>(count);
     Io.run(
         () -> {
@@ -184,9 +206,10 @@ final class FenceSegment {
       in.readFixed32();
     }
     offsets = starts;
+    blockSums = new int[BLOCKS];
     links = vouched;
     sealed = true;
-    endAt(CAPACITY, in.getTotalBytesRead());
+    endAt(bytes, CAPACITY, in.getTotalBytesRead());
   }
 
   private void loadAndCheck(byte[] bytes, Consumer<byte[]> loadedIds) throws IOException {
@@ -214,18 +237,37 @@ final class FenceSegment {
     checksum.reset();
     checksum.update(bytes, 0, end);
     // The chain may have taken in a torn record, so its hash is worked out again from the file.
-    endAt(count, end);
+    endAt(bytes, count, end);
   }
 
-  private void endAt(int count, int bytes) {
-    tail = new Tail(count, bytes, hashBefore);
-    tail = count == 0 ? tail : new Tail(count, bytes, hashThrough(count - 1));
+  private void endAt(byte[] loaded, int count, int end) {
+    int sum = sumBlocks(loaded, 0, end, 0, count);
+    tail = new Tail(count, end, hashBefore, sum);
+    tail = count == 0 ? tail : new Tail(count, end, hashThrough(count - 1), sum);
+  }
+
+  /**
+   * Adds new entries, which fill the file from one offset to another, to their blocks' checksums.
+   * Returns the last block's.
+   */
+  private int sumBlocks(byte[] bytes, int start, int end, int firstEntry, int endEntry) {
+    for (int block = firstEntry / BLOCK; block * BLOCK < endEntry; block++) {
+      if (block * BLOCK >= firstEntry) {
+        lastBlock.reset();
+      }
+      int from = Math.max(offsets[block], start);
+      int to = (block + 1) * BLOCK < endEntry ? offsets[block + 1] : end;
+      lastBlock.update(bytes, from - start, to - from);
+      blockSums[block] = (int) lastBlock.getValue();
+    }
+    return (int) lastBlock.getValue();
   }
 
   private void beginBlock(int index, int offset, byte[] hashBefore) {
     int block = index / BLOCK;
     if (block == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * block);
+      blockSums = Arrays.copyOf(blockSums, 2 * block);
       links = Arrays.copyOf(links, 2 * links.length);
     }
     // Readers learn of the block through the tail, which is written afterwards.

@@ -165,4 +165,34 @@ class FenceLogTest {
   static Fence fence(String subject, long generation) {
     return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
   }
+
+  @Test
+  void damageAtAnyByteIsAnErrorWhileOpenAndLeavesATruePrefixAfterwards() throws IOException {
+    List<Fence> fences = IntStream.range(0, 70).mapToObj(i -> fence("s" + i, 2)).toList();
+    try (FenceLog log = open()) {
+      log.append(fences.subList(0, 30));
+      log.append(fences.subList(30, 70));
+    }
+    Path file = folder.resolve("fences-0");
+    byte[] whole = Files.readAllBytes(file);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int at = "cenotaph fences 1\n".length() + 32; at < whole.length; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= (byte) (1 << random.nextInt(8));
+      Files.write(file, whole);
+      try (FenceLog log = open()) {
+        Files.write(file, flipped);
+        assertThatThrownBy(() -> fences.forEach(fence -> log.generation(fence.getSubject())))
+            .hasMessageContaining("damaged");
+      }
+      for (byte[] bad : List.of(flipped, Arrays.copyOf(whole, at))) {
+        Files.write(file, bad);
+        try (FenceLog log = open()) {
+          assertThat(log.position()).isLessThan(70);
+          assertThat(log.read(1, log.position()))
+              .isEqualTo(fences.subList(0, (int) log.position()));
+        }
+      }
+    }
+  }
 }

@@ -38,32 +38,31 @@ final class AuditShipper {
   /** Long enough to outlast an election. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  private static final Duration AFTER_SPOOL_FAILURE = Duration.ofSeconds(1);
-
   private record Event(Refusal refusal, Consumer<Refused> recorded, Runnable lost) {}
 
   private final Loop loop;
   private final AuthorityLink link;
   private final AuthorityCalls calls;
-  private final Spool spool;
-  private final Worker spooler;
+  private final SpoolShipper spool;
   private final RefusalBatch source;
   private final Deque<Event> toShip = new ArrayDeque<>();
   private final Deque<Event> toSpool = new ArrayDeque<>();
   private long sequence;
   private int inFlight;
   private boolean resting;
-  private boolean unspooling;
 
   /** {@code source} is an empty batch that names the node, store and boot id. */
   AuditShipper(
-      AuthorityLink link, AuthorityCalls calls, Spool spool, Worker spooler, RefusalBatch source) {
+      Loop loop,
+      AuthorityLink link,
+      AuthorityCalls calls,
+      SpoolShipper spool,
+      RefusalBatch source) {
     this.link = link;
     this.calls = calls;
     this.spool = spool;
-    this.spooler = spooler;
     this.source = source;
-    loop = spooler.home();
+    this.loop = loop;
   }
 
   /**
@@ -88,23 +87,7 @@ final class AuditShipper {
 
   /** Spools events that the engine recorded itself, under their own boot id. */
   void adopt(RefusalBatch recorded, CompletableFuture<Boolean> saved) {
-    RefusalBatch batch =
-        recorded.toBuilder().setNode(source.getNode()).setStore(source.getStore()).build();
-    spooler.run(
-        () -> spool.add(batch),
-        () -> {
-          saved.complete(true);
-          unspool();
-        },
-        saved::completeExceptionally);
-  }
-
-  /** Ships whatever the spool holds, one batch at a time. */
-  void unspool() {
-    if (!unspooling && spool.bytes() > 0) {
-      unspooling = true;
-      shipOldest();
-    }
+    spool.save(recorded, loop, () -> saved.complete(true), saved::completeExceptionally);
   }
 
   private void rest(Duration length) {
@@ -119,35 +102,11 @@ final class AuditShipper {
     }
   }
 
-  private void shipOldest() {
-    spooler.call(
-        spool::oldest,
-        oldest ->
-            oldest.ifPresentOrElse(
-                batch ->
-                    calls.call(
-                        member -> link.record(member, batch),
-                        reply -> spooler.run(spool::shipped, this::shipOldest, this::readFailed)),
-                () -> {
-                  unspooling = false;
-                  unspool();
-                }),
-        this::readFailed);
-  }
-
-  private void readFailed(Exception error) {
-    LOG.error("Cannot ship the audit spool: {}", error.toString());
-    loop.schedule(AFTER_SPOOL_FAILURE, this::shipOldest);
-  }
-
   private void spool(List<Event> events) {
-    RefusalBatch batch = batch(events);
-    spooler.run(
-        () -> spool.add(batch),
-        () -> {
-          answer(events, true);
-          unspool();
-        },
+    spool.save(
+        batch(events),
+        loop,
+        () -> answer(events, true),
         error -> {
           LOG.error("Cannot write to the audit spool: {}", error.toString());
           events.forEach(event -> event.lost.run());

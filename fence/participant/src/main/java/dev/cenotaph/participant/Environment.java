@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything outside that a participant touches, apart from the engine.
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param engineLoop the loop on which the {@link Engine} is called
  * @param fenceDisk for the node's copy of the fence log, which it can always fetch again
  * @param spoolDisk for audit events not yet shipped; a restore must leave it alone
+ * @param sharedSpool the spool on that disk, if the node keeps it open between participants
  */
 public record Environment(
     Function<String, Loop> loops,
@@ -21,4 +23,17 @@ public record Environment(
     Disk spoolDisk,
     AuthorityLink link,
     RandomGenerator random,
-    MeterRegistry metrics) {}
+    MeterRegistry metrics,
+    @Nullable SpoolShipper sharedSpool) {
+  /** For a participant that opens the spool itself. */
+  public Environment(
+      Function<String, Loop> loops,
+      Loop engineLoop,
+      Disk fenceDisk,
+      Disk spoolDisk,
+      AuthorityLink link,
+      RandomGenerator random,
+      MeterRegistry metrics) {
+    this(loops, engineLoop, fenceDisk, spoolDisk, link, random, metrics, null);
+  }
+}

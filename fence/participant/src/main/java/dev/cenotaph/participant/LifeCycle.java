@@ -79,7 +79,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   void begin() {
-    parts.audit.unspool();
+    parts.spool.ship();
     tick();
   }
 

@@ -53,6 +53,20 @@ public final class LiveParticipant implements AutoCloseable {
 
   /** With {@code standby}, it begins as {@link Participant#standBy} does. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, boolean standby) {
+    this(config, store, metrics, standby, null);
+  }
+
+  /** For a node that already has the store's spool folder open, and that closes it later. */
+  public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, LiveSpool spool) {
+    this(config, store, metrics, false, spool.shipper());
+  }
+
+  private LiveParticipant(
+      NodeConfig config,
+      Store store,
+      MeterRegistry metrics,
+      boolean standby,
+      @Nullable SpoolShipper sharedSpool) {
     this.metrics = metrics;
     link = new GrpcAuthorityLink(config, gateThread, metrics);
     Environment env =
@@ -63,7 +77,8 @@ public final class LiveParticipant implements AutoCloseable {
             new FolderDisk(store.spoolFolder),
             link,
             new SecureRandom(),
-            metrics);
+            metrics,
+            sharedSpool);
     Identity identity = Identity.of(config);
     var storage = new Participant.Storage(store.engine, store.verifier, store.custody);
     participant =

@@ -180,6 +180,8 @@ public final class Participant {
   /** Only once the loops have stopped. */
   void closeFiles() {
     parts.fences.close();
-    parts.spool.close();
+    if (parts.ownSpool != null) {
+      parts.ownSpool.close();
+    }
   }
 }

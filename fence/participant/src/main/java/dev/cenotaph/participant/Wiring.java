@@ -10,7 +10,8 @@ final class Wiring {
   final Loop loop;
   final long bootId;
   final FenceLog fences;
-  final Spool spool;
+  final @Nullable Spool ownSpool;
+  final SpoolShipper spool;
   final AuthorityCalls calls;
   final AuditShipper audit;
   final HeldLease lease;
@@ -35,7 +36,6 @@ final class Wiring {
     logMarks = new LogMarks(loop);
     bootId = env.random().nextLong();
     fences = new FenceLog(env.fenceDisk(), identity.clusterId());
-    spool = new Spool(env.spoolDisk());
     AuthorityLink link = env.link();
     calls = new AuthorityCalls(loop, link.members(), env.random().nextInt(link.members()));
     RefusalBatch source =
@@ -44,8 +44,16 @@ final class Wiring {
             .setStore(identity.store().name())
             .setBootId(bootId)
             .build();
-    Worker spooler = new Worker(env.loops().apply("audit-spool"), loop);
-    audit = new AuditShipper(link, calls, spool, spooler, source);
+    SpoolShipper shared = env.sharedSpool();
+    if (shared == null) {
+      ownSpool = new Spool(env.spoolDisk(), identity, loop::epochMillis);
+      Worker spooler = new Worker(env.loops().apply("audit-spool"), loop);
+      spool = new SpoolShipper(ownSpool, spooler, link, calls);
+    } else {
+      ownSpool = null;
+      spool = shared;
+    }
+    audit = new AuditShipper(loop, link, calls, spool, source);
     Drain drain = new Drain(loop);
     Pace pace = new Pace(loop);
     lease = new HeldLease(loop, identity.store().lease());

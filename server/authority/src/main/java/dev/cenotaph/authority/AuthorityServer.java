@@ -11,7 +11,7 @@ import dev.cenotaph.authority.recovery.BackupRoute;
 import dev.cenotaph.authority.recovery.SurvivorService;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.rpc.ErasuresService;
-import dev.cenotaph.authority.rpc.NodeActionsService;
+import dev.cenotaph.authority.rpc.NodeEvents;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
 import dev.cenotaph.authority.rpc.RemotePeer;
@@ -76,8 +76,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new PeerService(logic),
                 new TokensService(node, own(new ThreadLoop("roll")), fences, authority.controls()),
                 new SurvivorService(config, replication),
-                new NodeActionsService(audit::record),
-                new ParticipationService(logic, audit::record),
+                new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));

@@ -17,8 +17,7 @@ record RecordCell(Path folder, String name, int version) {
       return null;
     }
     try (Disk.File file = new FolderDisk(folder).open(name)) {
-      RecordFile records = new RecordFile(file, name, version);
-      byte[] bytes = records.read(records.start());
+      byte[] bytes = RecordFile.readOne(file, name, version);
       if (bytes == null) {
         throw new IOException(folder + " has a damaged " + name + "; empty it or restore a backup");
       }
@@ -28,11 +27,7 @@ record RecordCell(Path folder, String name, int version) {
 
   /** A crash leaves the old record or the new. */
   void write(byte[] record) throws IOException {
-    String draftName = name + ".new";
-    Files.deleteIfExists(folder.resolve(draftName));
-    try (Disk.File draft = new FolderDisk(folder).open(draftName)) {
-      new RecordFile(draft, name, version).appendDurably(record);
-    }
-    DurableFiles.rename(folder.resolve(draftName), folder.resolve(name));
+    DurableFiles.createFolder(folder);
+    DurableFiles.replace(folder.resolve(name), RecordFile.ofOne(name, version, record));
   }
 }

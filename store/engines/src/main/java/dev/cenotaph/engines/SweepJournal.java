@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sweeps since the last checkpoint, and the progress that they support, in numbered files. Any
@@ -21,6 +23,7 @@ import java.util.Set;
  * <p>Like {@link Disk}, it throws {@link java.io.UncheckedIOException} once it is open.
  */
 final class SweepJournal implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SweepJournal.class);
   private static final int VERSION = 1;
   private static final int TARGETS_PER_RECORD = 16_384;
 
@@ -43,9 +46,14 @@ final class SweepJournal implements AutoCloseable {
 
   private RecordFile file;
   private long fileNumber;
+  private long previousFileBytes;
   private Positions progress;
 
-  /** Redoes everything after the cut. A damaged record ends the journal. */
+  /**
+   * Redoes everything after the cut. Damage ends the journal, since later progress would cover the
+   * sweeps that it hides. The progress then falls behind what the node has confirmed, so the
+   * authority quarantines the node until it has swept those erasures again.
+   */
   SweepJournal(Path folder, Cut start, Redo redo) throws IOException {
     this.folder = folder;
     disk = new FolderDisk(folder);
@@ -54,6 +62,7 @@ final class SweepJournal implements AutoCloseable {
     dropBefore(fileNumber);
     file = recover(redo);
     while (exists(fileNumber + 1)) {
+      previousFileBytes = file.end();
       file.close();
       fileNumber++;
       file = recover(redo);
@@ -94,6 +103,8 @@ final class SweepJournal implements AutoCloseable {
     RecordFile next = records(disk.open(name(fileNumber + 1)));
     synchronized (this) {
       appendSweeps();
+      file.sync();
+      previousFileBytes = file.end();
       file.close();
       file = next;
       return new Cut(++fileNumber, progress);
@@ -149,29 +160,50 @@ final class SweepJournal implements AutoCloseable {
   }
 
   private void append(JournalEntry.Builder entry) {
-    file.appendDurably(entry.build().toByteArray());
+    file.appendDurably(entry.setPreviousFileBytes(previousFileBytes).build().toByteArray());
   }
 
   /** Opens the current file and redoes it. If it was damaged, the later files are dropped. */
   private RecordFile recover(Redo redo) throws IOException {
     Disk.File raw = disk.open(name(fileNumber));
     try {
-      long size = raw.size();
       RecordFile records = records(raw);
-      if (records.end() != size) {
-        dropAfter(fileNumber);
+      long end = redoSound(records, redo);
+      if (end < records.end()) {
+        LOG.error(
+            "The sweep journal in {} is damaged at or before byte {} of {}, and now ends there",
+            folder,
+            end,
+            name(fileNumber));
       }
-      // A killed process may have left records that only the page cache holds.
-      raw.sync();
-      long at = records.start();
-      for (byte[] record; (record = records.read(at)) != null; at = RecordFile.after(at, record)) {
-        redo(JournalEntry.parseFrom(record), redo);
+      if (end < records.end() || records.wasTorn()) {
+        dropAfter(fileNumber);
+        records.cutTo(end);
       }
       return records;
     } catch (IOException | RuntimeException e) {
       raw.close();
       throw e;
     }
+  }
+
+  /** Returns the offset of the first record that cannot be trusted, or else the file's end. */
+  private long redoSound(RecordFile records, Redo redo) throws IOException {
+    long at = records.start();
+    for (RecordFile.Entry next; (next = records.next(at, records.end())) != null; at = next.end()) {
+      JournalEntry entry = next.damaged() ? null : JournalEntry.parseFrom(next.bytes());
+      if (entry == null || !followsPreviousFile(entry)) {
+        return at;
+      }
+      redo(entry, redo);
+    }
+    return records.end();
+  }
+
+  /** A file that has lost whole records from its end looks sound, and only the next can tell. */
+  private boolean followsPreviousFile(JournalEntry entry) {
+    long expected = entry.getPreviousFileBytes();
+    return expected == 0 || previousFileBytes == 0 || expected == previousFileBytes;
   }
 
   private void redo(JournalEntry entry, Redo redo) throws IOException {

@@ -35,11 +35,20 @@ public sealed interface Value {
     }
   }
 
-  /** A file that never changes, though it is deleted with its row. */
-  record InFile(Path file, long size) implements Value {
+  /**
+   * A file that never changes, though it is deleted with its row.
+   *
+   * @param checksum its CRC-32C, or 0 if that is not known
+   */
+  record InFile(Path file, long size, int checksum) implements Value {
+    public InFile(Path file, long size) {
+      this(file, size, 0);
+    }
+
+    /** If the file is damaged, the stream fails before it gives the last bytes. */
     @Override
     public InputStream open() throws IOException {
-      return Files.newInputStream(file);
+      return new VerifyingStream(Files.newInputStream(file), this);
     }
 
     @Override

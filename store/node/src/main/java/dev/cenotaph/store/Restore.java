@@ -1,9 +1,9 @@
 package dev.cenotaph.store;
 
 import dev.cenotaph.http.NodeLock;
+import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.NodeAction;
-import dev.cenotaph.store.actions.ActionSpool;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
@@ -34,7 +34,7 @@ public final class Restore {
           new Backups(config)
               .newest()
               .orElseThrow(() -> new IllegalStateException(config.name() + " has no backup"));
-      new ActionSpool(config).save(NodeAction.Kind.RESTORE, by);
+      LiveSpool.leave(config, layout.auditSpool(), LiveSpool.action(NodeAction.Kind.RESTORE, by));
       new DataFolder(layout.data()).restore(backup);
       return backup.info();
     }

@@ -4,13 +4,16 @@ import com.google.common.io.Closer;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.rpc.FenceCopyService;
 import dev.cenotaph.participant.rpc.RelayService;
 import dev.cenotaph.protocol.rpc.Servers;
-import dev.cenotaph.store.actions.ActionShipper;
+import dev.cenotaph.store.actions.ActionAudit;
+import dev.cenotaph.store.actions.ActionFiles;
 import dev.cenotaph.store.api.StoreApi;
 import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -34,10 +37,14 @@ public final class StoreServer {
   static Closeable start(Node node, Function<LiveParticipant, Fencing> wrap) throws IOException {
     Closer closer = Closer.create();
     try {
+      ActionFiles.moveToSpool(node.config());
+      LiveSpool spool =
+          new LiveSpool(node.config(), Layout.of(node.config()).auditSpool(), node.meters());
+      closer.register(spool::close);
       AtomicReference<Participant> newest = new AtomicReference<>();
       Fencing.Starter fencing =
           engine -> {
-            LiveParticipant live = new LiveParticipant(node.config(), engine, node.meters());
+            LiveParticipant live = new LiveParticipant(node.config(), engine, node.meters(), spool);
             newest.set(live.participant());
             return wrap.apply(live);
           };
@@ -46,9 +53,7 @@ public final class StoreServer {
               new StoreNode(
                   node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
       StoreMeters.bind(store, node.meters());
-      ActionShipper actions = new ActionShipper(node.config());
-      closer.register(actions::close);
-      StoreApi api = new StoreApi(store, node, actions);
+      StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());

@@ -1,11 +1,14 @@
 package dev.cenotaph.authority.replication;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +22,13 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The files of a group's Raft log, while no server uses them. */
 record RaftLogFiles(Path groupFolder) {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLogFiles.class);
+  private static final String DAMAGED_COPY = "damaged-log";
   private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(2L * Group.COMMAND_BYTES);
 
   /** Oldest first. */
@@ -37,12 +44,23 @@ record RaftLogFiles(Path groupFolder) {
         .toList();
   }
 
-  /**
-   * The open segment ends at its first damaged entry. Ratis writes over zeros, so it takes an entry
-   * that a crash cut short for corruption. Should that one have been synced, the disk is merely
-   * old, as the start-up gate assumes of every disk.
-   */
+  /** Every entry but a torn last one. It throws if damage hides some. */
   static List<LogEntryProto> read(LogSegmentPath segment) throws IOException {
+    List<LogEntryProto> entries = readSound(segment);
+    if (isOpen(segment) && isDamaged(segment, entries)) {
+      throw new IOException(
+          segment.getPath()
+              + " is damaged, and holds later entries. Use another member or a backup, or start"
+              + " this member once, which cuts its log at the damage");
+    }
+    return entries;
+  }
+
+  /**
+   * The open segment ends at its first bad entry. Ratis writes over zeros, so it takes an entry
+   * that a crash cut short for corruption.
+   */
+  private static List<LogEntryProto> readSound(LogSegmentPath segment) throws IOException {
     List<LogEntryProto> entries = new ArrayList<>();
     LogSegment.readSegmentFile(
         segment.getPath().toFile(),
@@ -58,6 +76,9 @@ record RaftLogFiles(Path groupFolder) {
    * Leaves a log that Ratis can start on. It would refuse a torn last entry, and take for synced
    * what a killed process had only written. It would also keep an open segment that ends before the
    * snapshot, stand for election on that, and fail at the gap with every append.
+   *
+   * <p>A damaged open segment is cut as a torn one is, after a copy has been set aside. The disk is
+   * then merely old, as the start-up gate assumes of every disk, so the member fetches the rest.
    */
   void mend(LogPosition snapshot) throws IOException {
     List<LogSegmentPath> all = list();
@@ -65,7 +86,16 @@ record RaftLogFiles(Path groupFolder) {
       return;
     }
     LogSegmentPath open = all.get(all.size() - 1);
-    List<LogEntryProto> entries = read(open);
+    List<LogEntryProto> entries = readSound(open);
+    if (isDamaged(open, entries)) {
+      Path copy = Files.copy(open.getPath(), groupFolder.resolve(DAMAGED_COPY), REPLACE_EXISTING);
+      DurableFiles.sync(copy);
+      LOG.error(
+          "{} is damaged at byte {}. The rest will come from the other members; a copy is in {}",
+          open.getPath(),
+          endOf(entries),
+          copy);
+    }
     if (entries.isEmpty()) {
       Files.delete(open.getPath());
     } else if (entries.get(entries.size() - 1).getIndex() < snapshot.index()) {
@@ -74,11 +104,25 @@ record RaftLogFiles(Path groupFolder) {
       }
     } else {
       try (FileChannel file = FileChannel.open(open.getPath(), WRITE)) {
-        long whole = entries.stream().mapToLong(RaftLogFiles::storedBytes).sum();
-        file.truncate(SegmentedRaftLogFormat.getHeaderLength() + whole).force(true);
+        file.truncate(endOf(entries)).force(true);
       }
     }
     DurableFiles.sync(open.getPath().resolveSibling(""));
+  }
+
+  private static boolean isDamaged(LogSegmentPath open, List<LogEntryProto> sound)
+      throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(open.getPath()));
+    var scan =
+        new RecordScan(
+            new RaftFraming(), (at, length) -> bytes.slice((int) at, length), bytes.limit());
+    // Ratis reads no entry if the file's header is bad, and the first may then be sound.
+    return scan.recordAfter(endOf(sound) - 1) < bytes.limit();
+  }
+
+  private static long endOf(List<LogEntryProto> entries) {
+    return SegmentedRaftLogFormat.getHeaderLength()
+        + entries.stream().mapToLong(RaftLogFiles::storedBytes).sum();
   }
 
   /** Its length, itself and its checksum. */

@@ -3,7 +3,9 @@ package dev.cenotaph.authority.replication;
 import static com.google.common.io.Files.fileTraverser;
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
@@ -15,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Random;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +43,43 @@ class CrashedLogTest {
 
       cluster.start(1);
       assertThat(cluster.read(1)).containsExactly("first", "torn in two");
+    }
+  }
+
+  @Test
+  void damageBeforeTheLastEntryIsRefusedByARecoveryAndFetchedAgainByAMember() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      cluster.commit(0, "second");
+      cluster.commit(0, "third");
+      cluster.read(1);
+      cluster.stop(1);
+      Path group = cluster.disk(1).resolve("raft/fence");
+      LogSegmentPath open = Iterables.getLast(new RaftLogFiles(group).list());
+      byte[] whole = Files.readAllBytes(open.getPath());
+      int end = Bytes.indexOf(whole, "second".getBytes(StandardCharsets.UTF_8));
+      var entries = RaftLogFiles.read(open);
+      for (int kept = 0; kept < end; kept++) {
+        Files.write(open.getPath(), Arrays.copyOf(Arrays.copyOf(whole, kept), whole.length));
+        var left = RaftLogFiles.read(open);
+        assertThat(left).isEqualTo(entries.subList(0, left.size()));
+      }
+      Random random = new Random(1);
+      for (int at = 0; at <= end; at++) {
+        byte[] flipped = whole.clone();
+        flipped[at] ^= (byte) (1 << random.nextInt(8));
+        Files.write(open.getPath(), flipped);
+        assertThatIOException()
+            .as("byte %d", at)
+            .isThrownBy(() -> RaftLogFiles.read(open))
+            .withMessageContaining("damaged");
+      }
+      byte[] damaged = Files.readAllBytes(open.getPath());
+
+      cluster.start(1);
+
+      assertThat(cluster.read(1)).containsExactly("first", "second", "third");
+      assertThat(group.resolve("damaged-log")).hasBinaryContent(damaged);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.engines.appendlog;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.engines.HashFilter;
 import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
@@ -71,7 +72,7 @@ final class DiskIndex implements Index, Closeable {
         throw FileHeader.damaged(path);
       }
       ByteBuffer mapped = file.channel().map(FileChannel.MapMode.READ_ONLY, 0, head.bytes());
-      if (checksum != SharedFile.checksum(mapped, Head.SIZES_AT, head.bytes())) {
+      if (checksum != Checksum.of(mapped, Head.SIZES_AT, head.bytes())) {
         throw FileHeader.damaged(path);
       }
       filter = new HashFilter(head.filterIn(mapped));
@@ -123,7 +124,7 @@ final class DiskIndex implements Index, Closeable {
     for (int bucket = 0; bucket < buckets; bucket++) {
       addChecksum(out, (int) starts.get(bucket), filledTo[bucket]);
     }
-    out.putInt(FileHeader.BYTES, SharedFile.checksum(out, Head.SIZES_AT, head.bytes()));
+    out.putInt(FileHeader.BYTES, Checksum.of(out, Head.SIZES_AT, head.bytes()));
     try (TrickleFile file = new TrickleFile(path)) {
       file.write(out.array());
     }
@@ -197,13 +198,13 @@ final class DiskIndex implements Index, Closeable {
   }
 
   private static void addChecksum(ByteBuffer out, int start, int end) {
-    out.putLong(start, SharedFile.checksum(out, start + Long.BYTES, end));
+    out.putLong(start, Checksum.of(out, start + Long.BYTES, end));
   }
 
   /** A damaged index must not hide a record from both the sweeper and the verifier. */
   private LongBuffer readChecked(long start, int length) throws IOException {
     ByteBuffer bytes = file.read(start, length);
-    if (bytes.getLong() != SharedFile.checksum(bytes, Long.BYTES, length)) {
+    if (bytes.getLong() != Checksum.of(bytes, Long.BYTES, length)) {
       throw FileHeader.damaged(file.path());
     }
     return bytes.asLongBuffer();

@@ -2,6 +2,7 @@ package dev.cenotaph.engines.appendlog;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,8 +34,7 @@ final class Manifest {
     }
     out.writeInt(0);
     ByteBuffer bytes = ByteBuffer.wrap(out.toByteArray());
-    int end = bytes.limit() - Integer.BYTES;
-    bytes.putInt(end, SharedFile.checksum(bytes, 0, end));
+    Checksum.put(bytes, 0, bytes.limit(), bytes.limit() - Integer.BYTES);
     // The segments' names must be on disk before a manifest that needs them.
     DurableFiles.sync(folder);
     DurableFiles.replace(folder.resolve(NAME), bytes.array());
@@ -45,7 +45,7 @@ final class Manifest {
     ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
     FileHeader.MANIFEST.check(in, file);
     int end = in.limit() - Integer.BYTES;
-    if (in.getInt(end) != SharedFile.checksum(in, 0, end)) {
+    if (!Checksum.holds(in, 0, in.limit(), end)) {
       throw FileHeader.damaged(file);
     }
     List<Segment.State> segments = new ArrayList<>();

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.appendlog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
@@ -54,14 +55,14 @@ final class RecordReader {
     out.putLong(put.offset()).putLong(put.generation());
     out.put((byte) subject.length).put((byte) key.length).put(subject).put(key);
     value.copyTo(out);
-    out.putInt(start, SharedFile.checksum(out, start + LENGTH_AT, out.position()));
+    Checksum.put(out, start, out.position(), start);
   }
 
   /** Makes the record at this position the current one, and checks it. */
   RecordReader moveTo(int position) throws IOException {
     load(position, HEADER_BYTES);
     load(position, length());
-    if (window.getInt(at) != SharedFile.checksum(window, at + LENGTH_AT, at + length())) {
+    if (!Checksum.holds(window, at, at + length(), at)) {
       throw FileHeader.damaged(file.path());
     }
     return this;

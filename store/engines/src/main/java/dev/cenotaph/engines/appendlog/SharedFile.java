@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /**
  * A file that many threads use by position. It is not mapped, because every mapped page that a
@@ -15,12 +14,6 @@ import java.util.zip.CRC32C;
 record SharedFile(Path path, FileChannel channel) implements Closeable {
   static SharedFile open(Path path, OpenOption... options) throws IOException {
     return new SharedFile(path, FileChannel.open(path, options));
-  }
-
-  static int checksum(ByteBuffer bytes, int start, int end) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.slice(start, end - start));
-    return (int) crc.getValue();
   }
 
   ByteBuffer read(long position, int length) throws IOException {

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 /**
  * Where a blob's bytes are. This is the value of its row in the index.
  *
- * @param checksum a CRC-32C of the bytes, or 0 for a blob that is streamed from a pack of its own
+ * @param checksum a CRC-32C of the bytes, or 0 for a large blob that was stored without one
  */
 record Extent(long pack, int start, int length, int checksum) {
   private static final int BYTES = Long.BYTES + 3 * Integer.BYTES;

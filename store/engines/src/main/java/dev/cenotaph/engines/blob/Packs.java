@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Freeing;
@@ -28,7 +29,9 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +72,7 @@ final class Packs {
   /** Throws {@link java.nio.file.NoSuchFileException} if a small blob's pack has been deleted. */
   Value read(Extent extent) throws IOException {
     if (extent.length() > Limits.VALUE_BYTES) {
-      return new Value.InFile(file(extent.pack()), extent.length());
+      return new Value.InFile(file(extent.pack()), extent.length(), extent.checksum());
     }
     ByteString bytes = readUnchecked(extent);
     if (checksum(bytes) != extent.checksum()) {
@@ -128,9 +131,7 @@ final class Packs {
   }
 
   private static int checksum(ByteString bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.asReadOnlyByteBuffer());
-    return (int) crc.getValue();
+    return Checksum.of(bytes.asReadOnlyByteBuffer());
   }
 
   /** Fills one pack after another, for one thread at a time. What it adds can be read at once. */
@@ -142,17 +143,17 @@ final class Packs {
     Extent add(Value value) throws IOException {
       if (value.size() > Limits.VALUE_BYTES) {
         try (Writer alone = new Writer();
-            InputStream in = value.open()) {
-          return alone.append(in, 0);
+            var in = new CheckedInputStream(value.open(), new CRC32C())) {
+          return alone.append(in, () -> (int) in.getChecksum().getValue());
         }
       }
       ByteString bytes = value.load();
-      return append(bytes.newInput(), checksum(bytes));
+      return append(bytes.newInput(), () -> checksum(bytes));
     }
 
     /** Keeps the old checksum, so that damage is neither hidden nor in the way. */
     Extent copy(Extent small) throws IOException {
-      return append(readUnchecked(small).newInput(), small.checksum());
+      return append(readUnchecked(small).newInput(), small::checksum);
     }
 
     /** Makes all that was added durable. The next blob begins a new pack. */
@@ -174,7 +175,7 @@ final class Packs {
       seal();
     }
 
-    private Extent append(InputStream bytes, int checksum) throws IOException {
+    private Extent append(InputStream bytes, IntSupplier checksum) throws IOException {
       if (size >= PACK_BYTES) {
         seal();
       }
@@ -185,7 +186,7 @@ final class Packs {
       }
       int start = size;
       size += Math.toIntExact(bytes.transferTo(out));
-      return new Extent(pack, start, size - start, checksum);
+      return new Extent(pack, start, size - start, checksum.getAsInt());
     }
   }
 }

@@ -24,6 +24,7 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -115,6 +116,26 @@ class BlobEngineTest extends RowEngineContract {
       assertThatIOException()
           .isThrownBy(() -> blobs.get("bo", "k", SHOW_ALL))
           .withMessageContaining("damaged");
+    }
+  }
+
+  @Test
+  void aDamagedLargeBlobFailsBeforeItsLastBytesAreGiven() throws IOException {
+    int size = 1_500_000;
+    try (RowEngine blobs = open(root)) {
+      blobs.apply(List.of(put(1, "ann", 1, "k", "a".repeat(size))));
+      Path pack = Iterables.getOnlyElement(packs());
+      byte[] whole = Files.readAllBytes(pack);
+      for (int at : new int[] {0, size / 2, size - 1}) {
+        byte[] flipped = whole.clone();
+        flipped[at] ^= 1;
+        for (byte[] bad : List.of(flipped, Arrays.copyOf(whole, at))) {
+          Files.write(pack, bad);
+          try (var in = blobs.get("ann", "k", SHOW_ALL).orElseThrow().value().open()) {
+            assertThatIOException().isThrownBy(() -> in.readNBytes(size));
+          }
+        }
+      }
     }
   }
 

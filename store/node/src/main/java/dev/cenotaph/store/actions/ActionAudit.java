@@ -1,5 +1,7 @@
 package dev.cenotaph.store.actions;
 
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.protocol.v1.NodeAction;
 import java.io.IOException;
 
@@ -7,4 +9,12 @@ import java.io.IOException;
 public interface ActionAudit {
   /** May block. If it throws, the action must not be taken. */
   void record(NodeAction.Kind kind, String by) throws IOException;
+
+  static ActionAudit in(LiveSpool spool) {
+    return (kind, by) -> {
+      if (!spool.record(LiveSpool.action(kind, by))) {
+        throw new Problem(503, "The node's audit spool is full; bring the authority back first");
+      }
+    };
+  }
 }

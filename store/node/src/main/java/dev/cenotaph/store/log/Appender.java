@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.ThreadLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,6 +37,7 @@ final class Appender implements Closeable {
   private long spareBytes;
   private long rolledAtNanos = System.nanoTime();
   private long offset;
+  private boolean marked;
 
   Appender(SegmentIndex segments, SegmentIndex.Tail tail, long maxSegmentBytes) throws IOException {
     this.segments = segments;
@@ -54,7 +56,7 @@ final class Appender implements Closeable {
     if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes) {
       roll();
     }
-    int crc = SegmentFile.crc(ByteBuffer.wrap(buffer, SegmentFile.FRAME_HEADER_BYTES, length));
+    int crc = Checksum.of(ByteBuffer.wrap(buffer, SegmentFile.FRAME_HEADER_BYTES, length));
     var header = new SegmentFile.Header(position, length, offset, last, fencePosition, crc);
     file.writeFrame(buffer, header);
     file.sync();
@@ -63,6 +65,15 @@ final class Appender implements Closeable {
     }
     position = header.end();
     offset = last;
+    marked = false;
+  }
+
+  /** Follows the last frame with a sync mark, so that damage to it cannot pass for a torn write. */
+  synchronized void markSynced() throws IOException {
+    if (!marked && position > SegmentFile.FIRST_FRAME) {
+      file.writeSyncMark(position, offset);
+      marked = true;
+    }
   }
 
   /** Moves on from a segment, unless the next is not ready. Says if it takes no more frames. */

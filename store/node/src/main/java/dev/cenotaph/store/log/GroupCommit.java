@@ -75,8 +75,11 @@ final class GroupCommit implements Closeable {
         } else if (!changes.isEmpty()) {
           commit();
         } else if (closing) {
+          appender.markSynced();
           return;
         } else {
+          // A busy log needs no marks, because each frame vouches for the one before.
+          appender.markSynced();
           LockSupport.park(this);
         }
       }

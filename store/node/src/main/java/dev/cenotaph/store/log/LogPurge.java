@@ -100,6 +100,7 @@ final class LogPurge {
             throttle.wrote(copy.size() - before);
             return true;
           });
+      copy.writeSyncMark(copy.size(), end);
       copy.sync();
     }
     segments.replaceByDraft(sequence);

@@ -7,14 +7,16 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Framing;
+import dev.cenotaph.core.RecordScan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A frame header's CRC also covers the log id, which no client knows, so the bytes of a value
- * cannot pass for a frame.
+ * cannot pass for a frame. A frame that holds no offsets is a sync mark; see {@link RecordScan}.
  */
-final class SegmentFile implements Closeable {
+final class SegmentFile implements Closeable, Framing {
   static final int FIRST_FRAME = 24;
   static final int FRAME_HEADER_BYTES = 40;
   static final int ALIGNMENT = 8;
@@ -36,6 +38,9 @@ final class SegmentFile implements Closeable {
   private static final int MAGIC = 0x43454e4c;
   private static final int VERSION = 1;
   private static final int FRAME_MAGIC = 0xf7a3e0c1;
+  private static final int LENGTH_AT = 4;
+  private static final int RECORDS_CRC_AT = 32;
+  private static final int HEADER_CRC_AT = 36;
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int ZEROS_PER_SYNC = 1 << 20;
 
@@ -125,11 +130,13 @@ final class SegmentFile implements Closeable {
   /** The header at this position, or null if there is no sound one. */
   @Nullable Header header(long position) throws IOException {
     ByteBuffer bytes = read(position, FRAME_HEADER_BYTES);
-    if (bytes.limit() < FRAME_HEADER_BYTES
-        || bytes.getInt() != FRAME_MAGIC
-        || bytes.getInt(FRAME_HEADER_BYTES - Integer.BYTES) != headerCrc(bytes)) {
-      return null;
-    }
+    return bytes.limit() < FRAME_HEADER_BYTES || length(bytes, 0) < 0
+        ? null
+        : parseHeader(bytes, position);
+  }
+
+  private static Header parseHeader(ByteBuffer frame, long position) {
+    ByteBuffer bytes = frame.duplicate().position(LENGTH_AT);
     return new Header(
         position,
         bytes.getInt(),
@@ -142,7 +149,7 @@ final class SegmentFile implements Closeable {
   /** The header's frame, or null if its records are cut short or changed. */
   @Nullable Frame frame(Header header) throws IOException {
     ByteBuffer records = read(header.position() + FRAME_HEADER_BYTES, header.length());
-    if (records.limit() < header.length() || crc(records) != header.crc()) {
+    if (records.limit() < header.length() || Checksum.of(records) != header.crc()) {
       return null;
     }
     return new Frame(
@@ -152,17 +159,61 @@ final class SegmentFile implements Closeable {
         UnsafeByteOperations.unsafeWrap(records));
   }
 
+  /** Where the frames that continue from an offset end, and the last offset in them. */
+  SegmentIndex.Tail scan(long sequence, long after) throws IOException {
+    long[] offset = {after};
+    RecordScan.End end =
+        new RecordScan(this, this::read, size())
+            .walk(
+                FIRST_FRAME,
+                frame -> {
+                  Header header = parseHeader(frame, 0);
+                  boolean follows = header.after() == offset[0] && header.last() > offset[0];
+                  offset[0] = follows ? header.last() : offset[0];
+                  return follows;
+                });
+    return new SegmentIndex.Tail(
+        sequence, end.position(), offset[0], end.damaged() ? damagedAt(end.position()) : null);
+  }
+
   /** Whether a sound frame header lies anywhere past this position. */
   boolean hasFrameBeyond(long position) throws IOException {
-    for (long start = position + ALIGNMENT; start < size(); start += BLOCK_BYTES) {
-      ByteBuffer block = read(start, BLOCK_BYTES);
-      for (int i = 0; i + Integer.BYTES <= block.limit(); i += ALIGNMENT) {
-        if (block.getInt(i) == FRAME_MAGIC && header(start + i) != null) {
-          return true;
-        }
-      }
-    }
-    return false;
+    long size = size();
+    return new RecordScan(this, this::read, size).recordAfter(position) < size;
+  }
+
+  @Override
+  public int headerBytes() {
+    return FRAME_HEADER_BYTES;
+  }
+
+  @Override
+  public int alignment() {
+    return ALIGNMENT;
+  }
+
+  @Override
+  public long length(ByteBuffer bytes, int at) {
+    boolean sound =
+        bytes.getInt(at) == FRAME_MAGIC && bytes.getInt(at + HEADER_CRC_AT) == headerCrc(bytes, at);
+    return sound ? FRAME_HEADER_BYTES + (long) bytes.getInt(at + LENGTH_AT) : -1;
+  }
+
+  @Override
+  public boolean checksHeaders() {
+    return true;
+  }
+
+  @Override
+  public boolean isSound(ByteBuffer frame) {
+    return frame.getInt(RECORDS_CRC_AT) == Checksum.of(frame, FRAME_HEADER_BYTES, frame.limit());
+  }
+
+  /**
+   * Says that the frames before a position, through an offset, are synced. A frame may replace it.
+   */
+  void writeSyncMark(long position, long offset) throws IOException {
+    writeFrame(new byte[FRAME_HEADER_BYTES], new Header(position, 0, offset, offset, 0, 0));
   }
 
   /**
@@ -175,7 +226,7 @@ final class SegmentFile implements Closeable {
     ByteBuffer frame = ByteBuffer.wrap(buffer, 0, padded(header.length()));
     frame.putInt(FRAME_MAGIC).putInt(header.length());
     frame.putLong(header.after()).putLong(header.last()).putLong(header.fencePosition());
-    frame.putInt(header.crc()).putInt(headerCrc(frame));
+    frame.putInt(header.crc()).putInt(headerCrc(frame, 0));
     Arrays.fill(buffer, FRAME_HEADER_BYTES + header.length(), frame.limit(), (byte) 0);
     write(frame.rewind(), header.position());
   }
@@ -185,7 +236,7 @@ final class SegmentFile implements Closeable {
     int length = frame.records().size();
     byte[] buffer = new byte[padded(length)];
     frame.records().copyTo(buffer, FRAME_HEADER_BYTES);
-    int crc = crc(ByteBuffer.wrap(buffer, FRAME_HEADER_BYTES, length));
+    int crc = Checksum.of(ByteBuffer.wrap(buffer, FRAME_HEADER_BYTES, length));
     var header =
         new Header(size(), length, frame.after(), frame.last(), frame.fencePosition(), crc);
     writeFrame(buffer, header);
@@ -213,14 +264,8 @@ final class SegmentFile implements Closeable {
     channel.close();
   }
 
-  static int crc(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.duplicate());
-    return (int) crc.getValue();
-  }
-
-  private int headerCrc(ByteBuffer frame) {
-    return crc(frame.slice(0, FRAME_HEADER_BYTES - Integer.BYTES)) ^ Long.hashCode(logId);
+  private int headerCrc(ByteBuffer bytes, int at) {
+    return Checksum.of(bytes, at, at + HEADER_CRC_AT) ^ Long.hashCode(logId);
   }
 
   private static int padded(int length) {

@@ -57,7 +57,7 @@ final class SegmentIndex {
         SegmentFile.Header first = file.header(SegmentFile.FIRST_FRAME);
         if (first != null) {
           add(first.after(), sequence);
-          tail = tail == null ? scan(file, sequence, first.after()) : tail;
+          tail = tail == null ? file.scan(sequence, first.after()) : tail;
         } else if (tail == null && file.hasFrameBeyond(SegmentFile.FIRST_FRAME)) {
           throw file.damagedAt(SegmentFile.FIRST_FRAME);
         }
@@ -71,23 +71,6 @@ final class SegmentIndex {
     }
     add(base, 1);
     return new Tail(1, SegmentFile.FIRST_FRAME, base, null);
-  }
-
-  private static Tail scan(SegmentFile file, long sequence, long after) throws IOException {
-    long position = SegmentFile.FIRST_FRAME;
-    long offset = after;
-    SegmentFile.Header header = file.header(position);
-    while (header != null && header.after() == offset && file.frame(header) != null) {
-      position = header.end();
-      offset = header.last();
-      header = file.header(position);
-    }
-    // A frame is synced before the next is written, so a later one proves that this was no tear.
-    return new Tail(
-        sequence,
-        position,
-        offset,
-        file.hasFrameBeyond(position) ? file.damagedAt(position) : null);
   }
 
   /** Removes whatever follows the tail, and syncs what a killed process may have left unsynced. */

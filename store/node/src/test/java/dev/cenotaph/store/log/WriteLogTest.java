@@ -29,6 +29,8 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteLogTest {
   private static final long SEGMENT_BYTES = 4096;
@@ -137,6 +139,7 @@ class WriteLogTest {
       int length = SegmentFile.FRAME_HEADER_BYTES + last.header().length();
       long cut = last.header().position() + 1 + random.nextInt(length - 1);
       try (FileChannel file = FileChannel.open(last.file(), WRITE)) {
+        eraseSyncMark(last);
         switch (round % 3) {
           case 0 -> file.truncate(cut);
           case 1 -> file.write(ByteBuffer.allocate(length), cut);
@@ -166,20 +169,22 @@ class WriteLogTest {
           offset ->
               new Change.Put(offset, "s".repeat((int) offset), 1, "k", new Value.InMemory(frames)));
     }
+    eraseSyncMark(locate(1));
     flip(locate(1), 0);
     WriteLog log = new WriteLog(folder);
     log.checkTail();
     assertThat(log.durableOffset()).isZero();
   }
 
-  @Test
-  void damageToAnyByteBeforeTheLastFrameIsReportedAndNeverCutOff() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {49, 50})
+  void damageToAnyByteOfAnyFrameIsReportedAndNeverCutOff(int frame) throws IOException {
     try (WriteLog log = begin(1 << 20)) {
       for (int i = 0; i < 50; i++) {
         append(log, 1, offset -> put(offset, 10));
       }
     }
-    Located victim = locate(49);
+    Located victim = locate(frame);
     byte[] before = Files.readAllBytes(victim.file());
     for (int at = 0; at < SegmentFile.FRAME_HEADER_BYTES + victim.header().length(); at++) {
       flip(victim, at);
@@ -334,6 +339,13 @@ class WriteLogTest {
           }
         }
       }
+    }
+  }
+
+  /** The mark is written after the sync, so a frame that a crash tore has none. */
+  private static void eraseSyncMark(Located frame) throws IOException {
+    try (FileChannel file = FileChannel.open(frame.file(), WRITE)) {
+      file.write(ByteBuffer.allocate(SegmentFile.FRAME_HEADER_BYTES), frame.header().end());
     }
   }
 

@@ -1,0 +1,118 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.rpc.NetworkThread;
+import dev.cenotaph.protocol.v1.NodeAction;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * A node's audit spool, with a thread and connections of its own. It outlives the participants that
+ * share it, because an operator repairs a node just when it has none. It connects to the authority
+ * only once it has something to ship.
+ */
+public final class LiveSpool implements AutoCloseable {
+  /** Above the size at which writes are turned away, since a backup is wanted most in an outage. */
+  private static final long MAX_BYTES = 2 * Settings.DEFAULT.spoolBytes();
+
+  /** How long an operator waits for the audit log before the spool must do. */
+  private static final long PATIENCE_S = 3;
+
+  private static final long SAVE_DEADLINE_S = 60;
+
+  private final Spool spool;
+  private final ThreadLoop loop;
+  private final GrpcAuthorityLink link;
+  private final SpoolShipper shipper;
+
+  /** Ships at once what an earlier process, or a restore, left. */
+  public LiveSpool(NodeConfig config, Path folder, MeterRegistry metrics) {
+    spool = open(config, folder);
+    NetworkThread thread = new NetworkThread("audit-spool");
+    loop = new ThreadLoop(thread.executor());
+    link = new GrpcAuthorityLink(config, thread, metrics);
+    var calls = new AuthorityCalls(loop, link.members(), 0);
+    shipper = new SpoolShipper(spool, new Worker(loop, loop), link, calls);
+    shipper.ship();
+  }
+
+  /** An action that an operator asks for now. */
+  public static NodeAction action(NodeAction.Kind kind, String by) {
+    return NodeAction.newBuilder()
+        .setId(UUID.randomUUID().toString())
+        .setKind(kind)
+        .setBy(by)
+        .setAtMs(System.currentTimeMillis())
+        .build();
+  }
+
+  /** Saves an action in a spool that is not open. The caller holds the node's lock. */
+  public static void leave(NodeConfig config, Path folder, NodeAction action) {
+    try (Spool stopped = open(config, folder)) {
+      stopped.add(batchOf(action));
+    }
+  }
+
+  /** As {@link #leave}, for a saved action that can no longer be read. */
+  public static void leaveDamaged(NodeConfig config, Path folder, byte[] damaged) {
+    try (Spool stopped = open(config, folder)) {
+      stopped.add(stopped.reportOf(damaged));
+    }
+  }
+
+  /**
+   * Makes an action durable, and waits a little for the audit log to take it. Returns false if the
+   * spool is full. Then, or if it throws, the action must not be taken.
+   */
+  public boolean record(NodeAction action) throws IOException {
+    if (shipper.bytes() >= MAX_BYTES) {
+      return false;
+    }
+    CompletableFuture<CompletableFuture<Void>> saved = new CompletableFuture<>();
+    shipper.save(
+        batchOf(action),
+        loop,
+        () -> saved.complete(shipper.emptied().copy()),
+        saved::completeExceptionally);
+    try {
+      saved
+          .get(SAVE_DEADLINE_S, TimeUnit.SECONDS)
+          .completeOnTimeout(null, PATIENCE_S, TimeUnit.SECONDS)
+          .get();
+      return true;
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("Cannot write to the audit spool", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("Interrupted while auditing an action", e);
+    }
+  }
+
+  SpoolShipper shipper() {
+    return shipper;
+  }
+
+  @Override
+  public void close() {
+    link.close();
+    loop.close();
+    spool.close();
+  }
+
+  private static Spool open(NodeConfig config, Path folder) {
+    return new Spool(new FolderDisk(folder), Identity.of(config), System::currentTimeMillis);
+  }
+
+  private static RefusalBatch batchOf(NodeAction action) {
+    return RefusalBatch.newBuilder().addActions(action).build();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.cenotaph.authority.rpc;
+
+import com.google.common.base.Ascii;
+import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.protocol.v1.NodeAction;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Audits a node's refusals and actions, each under the name of the node that reports it. */
+public record NodeEvents(AuditLog audit) {
+  /** Completes once all are on a majority. Recording them again adds nothing. */
+  public CompletableFuture<Void> record(RefusalBatch batch) {
+    if (batch.getActionsCount() == 0) {
+      return audit.record(batch);
+    }
+    List<Action> actions = batch.getActionsList().stream().map(a -> toAction(a, batch)).toList();
+    CompletableFuture<Void> done =
+        batch.getRefusalsCount() == 0
+            ? CompletableFuture.completedFuture(null)
+            : audit.record(batch.toBuilder().clearActions().build());
+    for (Action action : actions) {
+      done = done.thenCompose(recorded -> audit.record(action));
+    }
+    return done;
+  }
+
+  private static Action toAction(NodeAction sent, RefusalBatch batch) {
+    if (sent.getKind() == NodeAction.Kind.UNRECOGNIZED || sent.getKindValue() == 0) {
+      throw Status.INVALID_ARGUMENT.withDescription("Unknown kind of action").asRuntimeException();
+    }
+    String suffix = sent.getKind() == NodeAction.Kind.SPOOL_DAMAGED ? "" : "_requested";
+    Action action = Action.of(Ascii.toLowerCase(sent.getKind().name()) + suffix, sent.getBy());
+    for (var detail : sent.getDetailsMap().entrySet()) {
+      action = action.with(detail.getKey(), detail.getValue());
+    }
+    return action
+        .store(batch.getStore())
+        .with("node", batch.getNode())
+        .at(sent.getAtMs())
+        .once(batch.getNode() + "/" + sent.getId());
+  }
+}
