@@ -44,7 +44,7 @@ when every zone has one match; then a page stops at 50,000 entries and hands bac
 
 ## Figures
 
-All on 8 cores of a shared machine, at a load average of 30 to 45. `docs/audit.md` has the searches.
+All on 8 cores of a shared machine, at a load average of 30 to 45. `measurements/features.md` has the searches.
 
 - 100M refusals went into one node in 8.4 minutes, 200,000/s, with the sealer running. The checkpoint asked for at the
   end came within seconds. There was no Raft in this run, and no run without the sealer to compare it with.

@@ -5,7 +5,7 @@ A store must know every acknowledged erasure before it judges a request. It can 
 also wants to go on writing while the whole authority is away, which a barrier cannot give.
 
 All three designs are built behind one gate, and were measured on virtual machines about 3 ms apart, at 5,000 writes/s
-with 5 s leases. Each figure is one run of 20 s; `docs/leases.md` has the set-up.
+with 5 s leases. Each figure is one run of 20 s; `measurements/features.md` has the set-up.
 
 | | Barrier | Lease for outages | Lease always |
 |---|---|---|---|

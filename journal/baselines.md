@@ -14,4 +14,4 @@ in three runs of that commit, with no violation:
 
 Its load generator fell 40 s behind, so those runs time the generator as much as the servers. That is why the tag is on
 the commit that mended the generator. On an idle machine `baseline-bench` took 200,000 writes/s with a write p99 of 1.2, 4.1
-and 21 s in three runs; `docs/performance.md` has them beside today's.
+and 21 s in three runs; `measurements/one-machine.md` has them beside today's.

@@ -49,7 +49,7 @@ each member of a map. Writing the members directly, on four threads, gave 40M en
 
 ## What is left
 
-- Write p99 with 40M tombstones was 44 ms against 19 ms, in a comparison that other differences spoil (`docs/tombstones.md`). The clean
+- Write p99 with 40M tombstones was 44 ms against 19 ms, in a comparison that other differences spoil (`measurements/tombstones.md`). The clean
   one is a fresh cluster each way with no faults. The first suspect is G1, which marks two objects for every 64 fences.
 - A burst takes every core, and bystanders' p99 rose to 263 ms. The authority's apply thread used 0.7 of a core then,
   probably on one table row for each erasure and store that removed anything.

@@ -44,7 +44,7 @@ readiness probe never read the body of a 503, so each poll left a connection ope
 | A returning node was probed from the newest erasure back | That is the order in which it sweeps, so the probe trailed the sweep | Random subjects, eight at a time |
 | No purge or scrub falls within a run | Any fault in them | `bench/check-upkeep` |
 
-We then put mutants into real clusters; [the manual](../docs/fault-tests.md#the-bench-against-broken-builds)
+We then put mutants into real clusters; [the record of fault tests](measurements/fault-tests.md#the-bench-against-broken-builds)
 has the table. `small.json` missed a build with no quarantine, with the old probe and with the new. It
 restores one append-log replica from before about 90 erasures, which is probably swept before the replica
 has caught up. So CI's workload does not guard the quarantine, and the simulation does.
@@ -154,7 +154,7 @@ has a leader that applies 20,000 subjects a second: under the old limits, the fl
 
 ## The flood again
 
-A second independent round is [in the manual](../docs/fault-tests.md#on-separate-machines). It found two stalls, and the bench reported
+A second independent round is [recorded apart](measurements/fault-tests.md#on-separate-machines). It found two stalls, and the bench reported
 no violation for either: [a halt that never ended](halting.md), and this one.
 
 In run 12 a second flood and the loss of two machines came while a third authority node was still replaying the first.

@@ -1,7 +1,7 @@
 # Reads, exports and the command line: what was slow
 
 Only writes through the Java client had been timed. `bench/interfaces` times the rest on 3.35M rows; the method and
-today's figures are in [docs/interfaces.md](../docs/interfaces.md). Everything here ran on 8 cores of a **shared**
+today's figures are in [measurements/interfaces.md](measurements/interfaces.md). Everything here ran on 8 cores of a **shared**
 machine, at load averages of 38 to 112. Between two whole runs, code that had not changed sped up by as much as three
 times. So each change below was compared with the old code on one loaded cluster, within two minutes.
 

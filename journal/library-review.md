@@ -99,4 +99,4 @@ election or the system's own TCP probe. In `SlowTransferTest` it was still waiti
 
 It is in clear in the audit group's log, snapshots and working table, in backups, and in a recovery's working copies. Backups
 were already mode 600. The data folder was protected only by the folder above it, and only if `up` or `init` had made that.
-A node and a recovery now set it to 700 themselves, and `docs/certificates.md` states the boundary.
+A node and a recovery now set it to 700 themselves, and `docs/proof.md` states the boundary.

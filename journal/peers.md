@@ -2,7 +2,7 @@
 
 ## The problem
 
-Twice the best peer on its own work, with 8 cores for every server, and at most 3% lost to the fence. `docs/peers.md` has the results.
+Twice the best peer on its own work, with 8 cores for every server, and at most 3% lost to the fence. `measurements/peers.md` has the results.
 
 ## Choosing the cases
 

@@ -1,6 +1,6 @@
 # A silent peer, and TCP's back-off
 
-All figures are from the virtual machines of docs/fault-tests.md, one run each.
+All figures are from the virtual machines of measurements/fault-tests.md, one run each.
 
 **Problem.** A replaced authority machine took 31 s from learning its floor to serving, for a log of
 21,800 entries. A leader cut off for 56 s answered reads only 26 s after the cut healed. No test on

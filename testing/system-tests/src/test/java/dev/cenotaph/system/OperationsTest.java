@@ -30,7 +30,7 @@ class OperationsTest extends SharedCluster {
             .flatMap(this::scrape)
             .flatMap(OperationsTest::names)
             .toList();
-    for (String file : List.of("examples/prometheus/alerts.yml", "docs/monitoring.md")) {
+    for (String file : List.of("examples/prometheus/alerts.yml", "docs/runbook.md")) {
       List<String> named = names(Files.readString(Path.of("../..", file))).toList();
       assertThat(named).hasSizeGreaterThan(10).isSubsetOf(exported);
     }

@@ -105,7 +105,7 @@ class ProofTest extends SharedCluster {
         Run.of(desk, List.of("bash", "-c", probe)).exitCode() == 0, "jq and OpenSSL 3 are needed");
     Matcher block =
         Pattern.compile("```sh\n(jq .*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../../docs/certificates.md")));
+            .matcher(Files.readString(Path.of("../../docs/proof.md")));
     assertThat(block.find()).isTrue();
     List<String> commands = List.of("bash", "-e", "-c", block.group(1));
     String subject = "\"<a\\b>/'%?";

@@ -65,7 +65,7 @@ class HelpTest {
   void everyExitCodeIsDocumented(Failure.Kind kind) throws Exception {
     assertThat(Cenotaph.commandLine().getCommandSpec().usageMessage().exitCodeList())
         .containsKey("" + kind.exitCode);
-    assertThat(Files.readString(Path.of("../../docs/cli.md")))
+    assertThat(Files.readString(Path.of("../../docs/reference.md")))
         .contains("| " + kind.exitCode + " |");
   }
 

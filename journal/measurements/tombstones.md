@@ -50,6 +50,6 @@ The figure is for `documents-replica-0` on an otherwise idle cluster, with build
 removed, and started with `cenotaph start --wait`. One thread checks and appends the fences, so the time grows with their number:
 60 s is reached at about 48M.
 
-A node whose store holds no row [skips the sweeps](architecture.md#one-restart) for the erasures that it has just fetched. A store
+A node whose store holds no row [skips the sweeps](../../docs/architecture.md) for the erasures that it has just fetched. A store
 that has rows and no progress, or no `Custody`, or that judges writes itself as PostgreSQL and Redis do, sweeps for every one. That has
 not been timed at 40M.

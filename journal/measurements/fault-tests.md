@@ -1,6 +1,6 @@
 # Fault tests
 
-In each run the [bench](bench.md) recorded its clients' history while nodes failed, and checked it.
+In each run the [bench](../../docs/testing.md#the-bench) recorded its clients' history while nodes failed, and checked it.
 [Each promise and its check](promise-checks.md) says what that covers.
 
 ## On one machine
@@ -71,7 +71,7 @@ purged, after 12 scrubs and 9 to 85 patrol passes in each store.
 
 ### The bench against broken builds
 
-Each of these [mutants](simulation.md#mutants) was built into a real cluster, once. No script repeats this.
+Each of these [mutants](../../docs/testing.md#the-simulation) was built into a real cluster, once. No script repeats this.
 
 | Mutant | Workload | Violations |
 |---|---|---|
@@ -83,7 +83,7 @@ Each of these [mutants](simulation.md#mutants) was built into a real cluster, on
 
 ## On separate machines
 
-A [deployed](deployment.md) cluster with TLS on was put through the faults below, while `bench` recorded and checked its
+A [deployed](../../docs/deploying.md) cluster with TLS on was put through the faults below, while `bench` recorded and checked its
 clients' history. Twenty-one runs, with 240 million events, had no violation or failed bystander write.
 
 Two runs each found a stall that the bench does not count, and each was repeated after its fix with the same seed and schedule:
@@ -92,7 +92,7 @@ run 4 as run 6, and run 12 as run 16. **Only runs 18 to 21 used the final code.*
 | Runs | Commit | Differs from the row above in |
 |---|---|---|
 | 1 to 5 | `7ed85b6` | |
-| 6 to 14 | `8f79399` | How a [halting node exits](../journal/halting.md) |
+| 6 to 14 | `8f79399` | How a [halting node exits](../halting.md) |
 | 15 to 17 | `271ba5a` | How long an erasure counts as in flight |
 | 18 to 21 | `dce7dcd` | What happens if sending the next erasures throws an exception |
 
@@ -112,7 +112,7 @@ traffic went through tunnels. The servers were about 70 to 90% busy when looked 
 
 `ledger` has two shards. `search-0` is A's [relay](sizing.md#relays), and `queue-payments-0` is D's and E's. `ledger`,
 `warehouse` and `documents` are patrolled every 10 s. Each authority node has a webhook receiver beside it.
-Runs 8, 15 and 17 had [leases](leases.md): `always` for `ledger` (4 s) and `queue-statements` (2 s), and `outage` for
+Runs 8, 15 and 17 had [leases](../../docs/deploying.md#leases): `always` for `ledger` (4 s) and `queue-statements` (2 s), and `outage` for
 `warehouse` (3 s) and `documents-replica` (5 s).
 
 ### The commands
@@ -132,7 +132,7 @@ from a node that was being stopped in run 19.
 | NAME | Writes/s | Clients | Also |
 |---|--:|--:|---|
 | `bursts` | 6,000 | 4 | Two bursts of 1,500 erasures |
-| `crowded` | 8,000 | 64 | 20,000 earlier erasures, enough for an empty store to [skip their sweeps](architecture.md#one-restart) |
+| `crowded` | 8,000 | 64 | 20,000 earlier erasures, enough for an empty store to [skip their sweeps](../../docs/architecture.md) |
 | `ledger` | 6,000 | 64 | Three quarters go to `ledger`, with values of up to 3 kB |
 | `many-fences` | 6,000 | 64 | Three bursts, each of which fills and [seals](tombstones.md#restarts) a segment of the fence log |
 | `storm` | 30,000 | 64 | 85% are refused |
@@ -216,15 +216,15 @@ An authority node that restarts replays the flood, and `up --wait` waits for it.
 and B failed, which left no ready majority: all writes waited 14 s.
 
 In run 12 almost no erasure was then acknowledged for two minutes, and A's and B's stores could not start.
-[The journal](../journal/fault-runs.md#the-flood-again) has the evidence. Run 16 did not stall. That is one run, and a milder one: E's
+[The journal](../fault-runs.md#the-flood-again) has the evidence. Run 16 did not stall. That is one run, and a milder one: E's
 authority node was ready 4 s after the second fault, against 15 s in run 12.
 
 ### Not tested here
 
 - Since `8f79399`: the loss of a snapshot's sender or receiver, a destroyed machine, recovery,
   three authority nodes, and the [calls in words](promise-checks.md).
-- Slow disks and large values, since [an earlier round](../journal/fault-runs.md#the-frozen-code-checked-by-someone-who-wrote-none-of-it).
+- Slow disks and large values, since [an earlier round](../fault-runs.md#the-frozen-code-checked-by-someone-who-wrote-none-of-it).
 - Torn sectors, and disks that acknowledge an `fsync` falsely.
-- Destroying a primary's machine, which [loses the writes in its log](stores.md#when-the-log-is-lost).
+- Destroying a primary's machine, which [loses the writes in its log](../../docs/stores.md).
 - PostgreSQL and Redis.
 - Rates anywhere near capacity, and stores large enough for RocksDB to merge ten runs. [Sizing](sizing.md) has one fault at a high rate.

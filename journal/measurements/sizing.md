@@ -19,7 +19,7 @@ to a factor of two, and their hosts are shared: in some runs a machine lost one 
 passes through a tunnel that takes about a core, with a round trip of 2 to 3 ms. Each row is one run, checked, with no
 violation, failed bystander write or unfinished erasure.
 
-The load came from [several machines](bench.md#several-load-machines), each to its own share of the shards. A range covers
+The load came from [several machines](../../docs/testing.md#the-bench), each to its own share of the shards. A range covers
 their reports; a single percentile is the worst of them.
 
     CENOTAPH_OPTS="-Xms12g -XX:MaxRAMPercentage=60 -XX:ParallelGCThreads=6 -Dio.grpc.netty.shaded.io.netty.eventLoopThreads=3" \
@@ -140,13 +140,13 @@ acknowledgement p99 was 102 ms.
 
 A **relay** is a store node that answers other nodes' barriers from its own, so that the authority sees one round for
 them all. In a cluster of over 64 store nodes, `init` makes each host's first store node its relay. A host's
-[`relay`](deployment.md#the-topology-file) names another, such as one for a rack of machines with a node each.
+[`relay`](../../docs/deploying.md) names another, such as one for a rack of machines with a node each.
 
 - It answers a request only from a round that it sent after the request arrived, so no promise rests on a clock.
 - A node whose relay is silent for 25 ms asks the authority, and tries the relay again every 100 ms.
 - A node still asks the authority itself twice a second, and once after any node starts or retires.
 - A node trusts its relay as it does the authority. Name only a node that is as well guarded as those that use it.
-- A node with a [lease](leases.md) uses none.
+- A node with a [lease](../../docs/deploying.md#leases) uses none.
 
 | 1,000 nodes, 200,000 writes/s | Write p99 | Acknowledged, p99 | Complete, p99 | Busiest authority node |
 |---|--:|--:|--:|--:|

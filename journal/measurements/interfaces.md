@@ -1,6 +1,6 @@
 # Speed of reads, exports, audits and start-up
 
-What each interface takes, other than [writes through the Java client](performance.md). The figures are from one run on a
+What each interface takes, other than [writes through the Java client](one-machine.md). The figures are from one run on a
 **shared** machine, so they show orders of magnitude. In an earlier run, under more load, unchanged code was up to three times slower.
 
 ## Method
@@ -41,7 +41,7 @@ connections, in plain text.
 Rates near 8,000 are not a node's limit: every call waits for a barrier, and shared barriers are 2 ms apart. With
 `--callers 512`, in a later run, key-value gets reached 24,500/s in Java and 14,600/s over HTTP, and HTTP puts 17,400/s.
 
-A get on an append log reads all of its subject's rows, since [it has no index by key](engines.md#append-log).
+A get on an append log reads all of its subject's rows, since [it has no index by key](../../docs/stores.md#engines).
 
 ## Long calls
 
@@ -60,7 +60,7 @@ Each cell is the fastest and the slowest of two to five runs, in seconds, with n
 ## Backups and start-up
 
 One run each through the command, in seconds. Each store holds about 1.1M rows. Its backup is on the data's file system,
-so [it shares files by hard links](stores.md#folders); a backup to another disk was not timed.
+so [it shares files by hard links](../../docs/stores.md); a backup to another disk was not timed.
 
 | Node | `backup` | `restore` | `start --wait` afterwards |
 |---|--:|--:|--:|

@@ -1,0 +1,102 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried, their numbers, and the wrong guesses. It
+describes the code as it was then, so some classes and folders have since been renamed. The [manual](../README.md#manual)
+describes the product as it is.
+
+## The fence
+
+- [How a store learns of a tombstone in time](barrier.md)
+- [Barrier or lease](barrier-or-lease.md)
+- [Acknowledging a change: ask the peers, and pin the generation](acknowledging.md)
+- [Holding 40M tombstones on every node](fence-log.md)
+- [A thousand nodes: pacing, a hedge or a relay](many-nodes.md)
+- [A silent peer, and TCP's back-off](silent-peers.md)
+
+## The saga
+
+- [The saga is a set of positions for each node, not a workflow for each erasure](saga-as-cursors.md)
+- [Completion is worked out, never stored](completion.md)
+- [Pacing the sweep of a huge subject](huge-subjects.md)
+- [Making a sweep durable without flushing the engine](sweep-journal.md)
+- [What a find does to a confirmation](patrol.md)
+- [Purging: rewriting files, against destroying keys](purge.md)
+- [Erasures in bulk](bulk-erasure.md)
+
+## The authority
+
+- [The Raft library](raft-library.md)
+- [The start-up gate](start-up-gate.md)
+- [A snapshot that takes long to send](slow-transfers.md)
+- [Recovering the authority](authority-recovery.md)
+- [Legal holds, and the record of every control](legal-holds.md)
+- [Getting revocations to every node](tokens.md)
+- [Webhooks without a queue](webhooks.md)
+
+## Proof
+
+- [Certificates](certificates.md)
+- [Hash-linking the audit trail](audit-chain.md)
+- [How refusals are stored](audit-layout.md)
+
+## Built-in stores
+
+- [The write log](write-log.md)
+- [Replicas, backups and retention](replicas-and-retention.md)
+- [Flow control in a store's APIs](store-api.md)
+- [The key-value and queue engines on RocksDB](key-value-and-queue.md)
+- [The append log: an index that never changes, and a bitmap that does](append-log.md)
+- [Blobs: from a file each to packs](blobs.md)
+- [Search: rows in RocksDB, words in Lucene](search-index.md)
+- [A halt that never ended](halting.md)
+
+## External stores
+
+- [External stores: one agent, and a mirror of the fences](external-stores.md)
+- [The fence inside PostgreSQL](postgres-fence.md)
+- [What the PostgreSQL fence costs, and what did not help](postgres-cost.md)
+- [Redis as a store](redis.md)
+
+## Operators' tools
+
+- [Reading a file of subjects](intake.md)
+- [Which column holds the ids, and files that are older than a reopening](intake-columns.md)
+- [Bundles, keys, and what `up` means on one host](deployment-bundles.md)
+- [Metrics, logs, the API file and the audit of upkeep](operations.md)
+- [Ids in paths, and bounds, on Javalin and Jetty](http-server.md)
+- [Starting 17 JVMs on one machine](node-start-up.md)
+
+## Speed
+
+- [Capacity: messages, compilers and the scheduler](capacity.md)
+- [The write tail: from 200,000 to 500,000 a second](write-tail.md)
+- [The clients' beat, and one barrier for each](beat.md)
+- [When the client sends a batch](client-batching.md)
+- [Frames: the gRPC services without HTTP/2](frames.md)
+- [Syncing large files as they grow](sync-bursts.md)
+- [Flushes on a disk that is only just fast enough](slow-disks.md)
+- [The write tail across machines](tail-across-machines.md)
+- [Reads, exports and the command line: what was slow](interfaces.md)
+- [Against Valkey and PostgreSQL](peers.md)
+- [Baselines](baselines.md)
+
+## Testing
+
+- [Simulating the protocol, and showing that the checks bite](simulation.md)
+- [The bench and its checker](bench.md)
+- [What the first fault runs found](fault-runs.md)
+- [Reading the code against its libraries](library-review.md)
+- [A folder that later releases must open](kept-folder.md)
+
+## Measurements
+
+These are the runs behind the [performance page](../docs/performance.md), with their machines and commits.
+
+- [Fault tests](measurements/fault-tests.md)
+- [What single features cost in the first release](measurements/features.md)
+- [Speed of reads, exports, audits and start-up](measurements/interfaces.md)
+- [One machine, in the first release](measurements/one-machine.md)
+- [Comparing with other databases](measurements/peers.md)
+- [Each promise and its check](measurements/promise-checks.md)
+- [Sizing](measurements/sizing.md)
+- [Forty million tombstones](measurements/tombstones.md)
