@@ -47,7 +47,7 @@ public final class CenotaphClient implements AutoCloseable {
     this.dial = dial;
     this.options = options;
     List<Connection> nodes = cluster.authority().stream().map(this::connect).toList();
-    authority = new AuthorityClient(new Failover(nodes, options.deadline()));
+    authority = new AuthorityClient(new Failover("authority node", nodes, options.deadline()));
   }
 
   /** Throws {@link IllegalArgumentException} if the cluster has no such store. */
@@ -79,7 +79,13 @@ public final class CenotaphClient implements AutoCloseable {
             new StoreClient(
                 cluster.store(name),
                 cluster.nodesOf(name).stream()
-                    .map(node -> Shard.open(connect(node), options))
+                    .map(
+                        node ->
+                            Shard.open(
+                                cluster.processesOf(node.name()).stream()
+                                    .map(this::connect)
+                                    .toList(),
+                                options))
                     .toList(),
                 options.deadline(),
                 uploads));

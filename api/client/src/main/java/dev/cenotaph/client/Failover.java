@@ -12,18 +12,22 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a call on whichever authority node will answer it. A node that fails is passed over, and
- * one that is silent, as a paused one is, has the next asked as well. The node that answers is the
- * first asked next time. So a call may be made more than once, and must be safe to repeat late.
+ * Makes a call on whichever authority node, or agent, will answer it. A node that fails is passed
+ * over, and one that is silent, as a paused one is, has the next asked as well. The node that
+ * answers is the first asked next time. So a call may be made more than once, and must be safe to
+ * repeat late.
  */
 final class Failover implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMillis(200);
 
+  private final String kind;
   private final List<Connection> nodes;
   private final Duration deadline;
   private volatile int preferred;
 
-  Failover(List<Connection> nodes, Duration deadline) {
+  /** {@code kind} says what the nodes are, for an error message. */
+  Failover(String kind, List<Connection> nodes, Duration deadline) {
+    this.kind = kind;
     this.nodes = nodes;
     this.deadline = deadline;
   }
@@ -33,6 +37,10 @@ final class Failover implements AutoCloseable {
     Attempts<Q, R> attempts = new Attempts<>(method, request, expected);
     attempts.askNext();
     return attempts.answer;
+  }
+
+  Connection answeredLast() {
+    return nodes.get(preferred);
   }
 
   /** Streams from the node that answered last. A stream that breaks is not resumed. */
@@ -112,7 +120,9 @@ final class Failover implements AutoCloseable {
         answer.completeExceptionally(
             Status.UNAVAILABLE
                 .withDescription(
-                    "No authority node answered; asking again is safe. Last, "
+                    "No "
+                        + kind
+                        + " answered; asking again is safe. Last, "
                         + Status.fromThrowable(failure).getDescription())
                 .asRuntimeException());
       }

@@ -267,7 +267,7 @@ public final class StoreClient {
   }
 
   private <Q, R> CompletableFuture<R> call(Shard shard, MethodDescriptor<Q, R> method, Q request) {
-    return shard.connection().unary(method, request, deadline);
+    return shard.call(method, request, deadline);
   }
 
   private Shard owner(String subject) {

@@ -22,12 +22,10 @@ import java.util.function.Predicate;
 final class KeyScan implements Verifier, RowScan {
   private final Server server;
   private final KeyPattern pattern;
-  private final String runId;
 
-  KeyScan(Server server, KeyPattern pattern, String runId) {
+  KeyScan(Server server, KeyPattern pattern) {
     this.server = server;
     this.pattern = pattern;
-    this.runId = runId;
   }
 
   @Override
@@ -54,6 +52,7 @@ final class KeyScan implements Verifier, RowScan {
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
     checkArgument(cursor.matches("|\\p{XDigit}{40}:\\d{1,18}"), "The cursor is malformed");
+    String runId = server.claim().runId();
     String from = cursor.startsWith(runId) ? cursor.substring(runId.length() + 1) : Server.START;
     Server.Page page = server.scan(from, pattern.everyone(), limit);
     List<Row> rows = rows(page, subject -> true);

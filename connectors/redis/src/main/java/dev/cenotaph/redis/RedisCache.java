@@ -165,8 +165,13 @@ public final class RedisCache {
     long began = System.nanoTime();
     while (System.nanoTime() - began < AUDIT_PATIENCE.toNanos()) {
       Thread.sleep(AUDIT_POLL_MS);
-      List<String> queue = redis.hmget(Script.REFUSALS, "boot", "shipped");
-      if (!Long.toString(event.bootId()).equals(queue.get(0))) {
+      List<String> queue =
+          redis.hmget(Script.REFUSALS, "boot", "shipped", "earlier_boot", "earlier_last");
+      String bootId = Long.toString(event.bootId());
+      // An agent that takes over starts a new boot id, and ships the earlier one's events too.
+      boolean carriedOver =
+          bootId.equals(queue.get(2)) && event.sequence() <= Long.parseLong(queue.get(3));
+      if (!bootId.equals(queue.get(0)) && !carriedOver) {
         return false;
       }
       if (queue.get(1) != null && Long.parseLong(queue.get(1)) >= event.sequence()) {

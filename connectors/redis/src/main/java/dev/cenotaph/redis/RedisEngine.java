@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.MirroredEngine;
+import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -16,14 +17,19 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** The server judges and stores a write in one step, so a sweep has no writers to wait for. */
-final class RedisEngine implements MirroredEngine {
+final class RedisEngine implements MirroredEngine, RemoteEngine {
   private final Server server;
   private final Sweeper sweeper;
-  private volatile Positions progress;
+  private volatile Positions progress = Positions.NONE;
 
-  RedisEngine(Server server, KeyPattern pattern) throws IOException {
+  RedisEngine(Server server, KeyPattern pattern) {
     this.server = server;
     sweeper = new Sweeper(server, pattern);
+  }
+
+  @Override
+  public void shutOutEarlierWriters() throws IOException {
+    server.takeOver();
     progress = server.positions("progress");
   }
 

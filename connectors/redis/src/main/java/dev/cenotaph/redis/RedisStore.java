@@ -6,11 +6,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.agent.Agent;
-import dev.cenotaph.agent.ExternalStore;
+import dev.cenotaph.agent.SharedStore;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Identity;
-import dev.cenotaph.participant.MirroredEngine;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Reason;
@@ -25,17 +24,17 @@ import java.util.List;
 import java.util.Optional;
 
 /** A Redis or Valkey database, as its agent sees it. */
-public final class RedisStore implements ExternalStore {
+public final class RedisStore implements SharedStore {
   private final Server server;
   private final KeyPattern pattern;
   private final RedisEngine engine;
   private final KeyScan scan;
 
-  private RedisStore(Server server, KeyPattern pattern, String runId) throws IOException {
+  private RedisStore(Server server, KeyPattern pattern) {
     this.server = server;
     this.pattern = pattern;
     engine = new RedisEngine(server, pattern);
-    scan = new KeyScan(server, pattern, runId);
+    scan = new KeyScan(server, pattern);
   }
 
   /** Starts a node's agent for the database. */
@@ -49,10 +48,10 @@ public final class RedisStore implements ExternalStore {
   }
 
   static RedisStore open(RedisConfig config, String node, String cluster) throws IOException {
-    Server server = new Server(config.connect());
+    Server server = new Server(config.connect(), new Server.Setup(node, cluster, config.pattern()));
     try {
-      String runId = server.step("open", node, cluster, config.pattern()).get(0);
-      return new RedisStore(server, config.keys(), runId);
+      server.inspect();
+      return new RedisStore(server, config.keys());
     } catch (IOException e) {
       server.close();
       throw e;
@@ -60,7 +59,7 @@ public final class RedisStore implements ExternalStore {
   }
 
   @Override
-  public MirroredEngine engine() {
+  public RedisEngine engine() {
     return engine;
   }
 
@@ -77,6 +76,21 @@ public final class RedisStore implements ExternalStore {
   @Override
   public void check() throws IOException {
     server.step("now");
+  }
+
+  @Override
+  public void beat() throws IOException {
+    server.step("beat");
+  }
+
+  @Override
+  public String lastBeat() throws IOException {
+    return server.lastBeat();
+  }
+
+  @Override
+  public Optional<String> lineage() {
+    return Optional.of(server.claim().lineage());
   }
 
   /** A page ends where a SCAN does, so it may pass the limit by a few rows. */

@@ -33,12 +33,53 @@ final class Server implements Closeable {
     }
   }
 
-  private final UnifiedJedis redis;
-  private final String owner = UUID.randomUUID().toString();
-  private final AtomicLong serial = new AtomicLong();
+  /** Whose database this is, and how its keys are named. */
+  record Setup(String node, String cluster, String pattern) {}
 
-  Server(UnifiedJedis redis) {
+  /**
+   * @param runId changes when the server starts
+   * @param lineage changes too when its data is put back or lost
+   */
+  record Claim(String owner, String runId, String lineage) {}
+
+  private final UnifiedJedis redis;
+  private final Setup setup;
+  private final AtomicLong serial = new AtomicLong();
+  private volatile Claim claim = new Claim("unclaimed", "", "");
+  private String watchedLineage = "";
+  private long watchedSerial;
+
+  Server(UnifiedJedis redis, Setup setup) {
     this.redis = redis;
+    this.setup = setup;
+  }
+
+  /** Throws if the database is out of reach, or set up for something else. */
+  void inspect() throws IOException {
+    run("inspect", claim.owner, List.of(), List.of(setup.node, setup.cluster, setup.pattern));
+  }
+
+  synchronized String lastBeat() throws IOException {
+    List<String> answer = run("last_beat", claim.owner, List.of(), List.of());
+    long seen = serialOf(answer);
+    watchedSerial = answer.get(0).equals(watchedLineage) ? Math.max(watchedSerial, seen) : seen;
+    watchedLineage = answer.get(0);
+    return watchedLineage + " " + answer.get(1);
+  }
+
+  /** Makes this the only incarnation whose steps run. */
+  synchronized void takeOver() throws IOException {
+    String owner = UUID.randomUUID().toString();
+    List<String> args =
+        List.of(
+            setup.node, setup.cluster, setup.pattern, watchedLineage, Long.toString(watchedSerial));
+    List<String> answer = run("claim", owner, List.of(), args);
+    serial.set(serialOf(answer));
+    claim = new Claim(owner, answer.get(0), answer.get(1));
+  }
+
+  Claim claim() {
+    return claim;
   }
 
   List<String> step(String verb, String... args) throws IOException {
@@ -47,14 +88,27 @@ final class Server implements Closeable {
 
   /** Runs a step of agent.lua. */
   List<String> step(String verb, List<String> keys, List<String> args) throws IOException {
-    List<String> all = new ArrayList<>(List.of(verb, owner, Long.toString(serial.get())));
-    all.addAll(args);
-    List<String> answer = unguarded(pool -> Script.AGENT.run(pool, keys, all));
-    serial.accumulateAndGet(Long.parseLong(answer.get(answer.size() - 1)), Math::max);
+    List<String> answer = run(verb, claim.owner, keys, args);
+    serial.accumulateAndGet(serialOf(answer), Math::max);
     return answer.subList(0, answer.size() - 1);
   }
 
+  private List<String> run(String verb, String owner, List<String> keys, List<String> args)
+      throws IOException {
+    List<String> all = new ArrayList<>(List.of(verb, owner, Long.toString(serial.get())));
+    all.addAll(args);
+    return unguarded(pool -> Script.AGENT.run(pool, keys, all));
+  }
+
+  private static long serialOf(List<String> answer) {
+    return Long.parseLong(answer.get(answer.size() - 1));
+  }
+
   <T> T unguarded(Function<UnifiedJedis, T> command) throws IOException {
+    return call(redis, command);
+  }
+
+  static <T> T call(UnifiedJedis redis, Function<UnifiedJedis, T> command) throws IOException {
     try {
       return command.apply(redis);
     } catch (JedisException e) {

@@ -1,5 +1,6 @@
--- The agent's steps. Each runs only for the incarnation that last opened this run of the server,
--- and only on data no older than that incarnation has seen, however late it arrives.
+-- The agent's steps. Apart from the three that come before a claim, each runs only for the
+-- incarnation that last claimed this run of the server, and only on data no older than that
+-- incarnation has seen, however late it arrives.
 local verb, owner, least_serial = unpack(ARGV, 1, 3)
 local args = {unpack(ARGV, 4)}
 local steps = {}
@@ -8,7 +9,7 @@ local function changed()
   redis.call('HINCRBY', FENCES, 'serial', 1)
 end
 
-function steps.open()
+function steps.inspect()
   local node, cluster, pattern = unpack(args)
   local version, stored_pattern, stored_node, stored_cluster =
     unpack(redis.call('HMGET', FENCES, 'version', 'pattern', 'node', 'cluster'))
@@ -16,13 +17,38 @@ function steps.open()
   if version and (stored_node ~= node or stored_cluster ~= cluster) then
     fail('this database belongs to ' .. stored_node .. ' of cluster ' .. stored_cluster)
   end
+end
+
+function steps.last_beat()
+  return redis.call('HMGET', FENCES, 'lineage', 'beat')
+end
+
+-- A standby that has watched this very data go only forwards keeps its lease and its lineage, so
+-- apps and exports go on. Anyone else may have come upon data that was put back.
+function steps.claim()
+  steps.inspect()
+  local node, cluster, pattern, watched_lineage, watched_serial = unpack(args)
+  local earlier_owner, run, lineage, serial =
+    unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'lineage', 'serial'))
+  if lineage ~= watched_lineage or run ~= run_id() or earlier_owner == ''
+      or tonumber(serial) < tonumber(watched_serial) then
+    lineage = owner
+    redis.call('HDEL', FENCES, 'lease_till')
+  end
   redis.call('HSET', FENCES, 'version', VERSION, 'pattern', pattern, 'node', node,
-    'cluster', cluster, 'owner', owner, 'run', run_id())
+    'cluster', cluster, 'owner', owner, 'run', run_id(), 'lineage', lineage)
   redis.call('HSETNX', FENCES, 'position', 0)
-  redis.call('HDEL', FENCES, 'lease_till')
-  redis.call('HDEL', REFUSALS, 'run')
+  -- Later refusals get a new boot id. Writers that wait for earlier ones are told where those end.
+  local boot_id, last = unpack(redis.call('HMGET', REFUSALS, 'boot', 'last'))
+  if redis.call('HDEL', REFUSALS, 'run') == 1 then
+    redis.call('HSET', REFUSALS, 'earlier_boot', boot_id, 'earlier_last', last)
+  end
   changed()
-  return {run_id()}
+  return {run_id(), lineage}
+end
+
+function steps.beat()
+  redis.call('HINCRBY', FENCES, 'beat', 1)
 end
 
 function steps.now()
@@ -125,7 +151,7 @@ function steps.forget()
   end
 end
 
-if verb ~= 'open' then
+if verb ~= 'inspect' and verb ~= 'last_beat' and verb ~= 'claim' then
   local stored_owner, run, serial = unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'serial'))
   if not stored_owner then
     fail('the fences have been evicted, flushed or lost')
@@ -140,5 +166,5 @@ if verb ~= 'open' then
   end
 end
 local answer = steps[verb]() or {}
-table.insert(answer, redis.call('HGET', FENCES, 'serial'))
+table.insert(answer, redis.call('HGET', FENCES, 'serial') or '0')
 return answer

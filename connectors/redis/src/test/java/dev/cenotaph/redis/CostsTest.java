@@ -25,7 +25,7 @@ class CostsTest {
   @Test
   void measure(@TempDir Path folder) throws Exception {
     try (TestRedis server = new TestRedis(folder, false);
-        RedisStore store = RedisStore.open(server.config(), "cache-0", "test");
+        RedisStore store = server.takeCharge();
         RedisClient pool = server.config().connect()) {
       store.engine().grant(() -> Duration.ofMinutes(10));
       RedisCache cache = new RedisCache(pool, server.config().keys());

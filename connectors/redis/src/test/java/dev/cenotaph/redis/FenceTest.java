@@ -163,7 +163,7 @@ class FenceTest {
 
   @Test
   void lateStepsOfAnEarlierIncarnationDoNothing() throws Exception {
-    RedisStore.open(server.config(), "cache-0", "test").close();
+    server.takeCharge().close();
     assertThatIOException().isThrownBy(() -> store.engine().grant(() -> Duration.ofMinutes(1)));
     assertThatIOException().isThrownBy(() -> sweep("ann"));
     assertClosed();
@@ -279,7 +279,7 @@ class FenceTest {
   }
 
   private void open() throws IOException {
-    store = RedisStore.open(server.config(), "cache-0", "test");
+    store = server.takeCharge();
     pool = server.config().connect();
     cache = new RedisCache(pool, server.config().keys());
   }

@@ -54,6 +54,13 @@ public final class TestRedis implements AutoCloseable {
     return new RedisConfig("redis://" + HOST + ":" + port, "user:<subject>:<key>");
   }
 
+  /** Opens the store as a lone agent does. */
+  RedisStore takeCharge() throws IOException {
+    RedisStore store = RedisStore.open(config(), "cache-0", "test");
+    store.engine().shutOutEarlierWriters();
+    return store;
+  }
+
   Path data() {
     return folder.resolve("data");
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Adds a store to, or takes one from, the files of a cluster that exists. */
@@ -31,12 +33,24 @@ public final class Amendments {
    * last, so that an interrupted attempt can be made again.
    */
   public static void addStore(Layout layout, StoreSpec store) throws IOException {
+    Topology old = layout.topology();
+    List<StoreSpec> stores = append(old.stores(), List.of(store));
+    grow(layout, new Topology(old.authorityNodes(), stores, old.standbys()));
+  }
+
+  /** Likewise lays out a second agent for each shard of an external store that has only one. */
+  public static void addStandby(Layout layout, String store) throws IOException {
+    Topology old = layout.topology();
+    Set<String> standbys = Sets.union(old.standbys(), Set.of(store));
+    grow(layout, new Topology(old.authorityNodes(), old.stores(), standbys));
+  }
+
+  private static void grow(Layout layout, Topology topology) throws IOException {
     ClusterMap old = layout.cluster().map();
     checkArgument(
         layout.cluster().caPem() == null,
         "Add the store to the topology, and run \"cenotaph init\" again first");
 
-    Topology topology = new Topology(old.authority().size(), append(old.stores(), List.of(store)));
     List<NodeSpec> added = new ArrayList<>();
     int port =
         old.nodes().stream()
@@ -44,7 +58,7 @@ public final class Amendments {
             .max()
             .orElseThrow();
     for (Place node : topology.places()) {
-      if (store.name().equals(node.store())) {
+      if (!layout.nodes().contains(node.name())) {
         while (Ports.firstTaken(port, node.ports()).isPresent()) {
           checkArgument(++port < Ports.HIGHEST, "No port is free above the cluster's");
         }
@@ -54,8 +68,9 @@ public final class Amendments {
     }
     ClusterMap map = new ClusterMap(old.id(), topology.stores(), append(old.nodes(), added));
     Map<String, String> tokens = new LinkedHashMap<>();
-    old.nodes().forEach(node -> tokens.put(node.name(), layout.config(node.name()).token()));
-    added.forEach(node -> tokens.put(node.name(), Grant.newToken()));
+    old.nodes()
+        .forEach(node -> tokens.putIfAbsent(node.identity(), layout.config(node.name()).token()));
+    added.forEach(node -> tokens.putIfAbsent(node.identity(), Grant.newToken()));
     rewrite(layout, map, tokens);
   }
 
@@ -68,7 +83,8 @@ public final class Amendments {
             old.stores().stream().filter(spec -> !spec.name().equals(store)).toList(),
             old.nodes().stream().filter(node -> !store.equals(node.store())).toList());
     Map<String, String> tokens = new LinkedHashMap<>();
-    map.nodes().forEach(node -> tokens.put(node.name(), layout.config(node.name()).token()));
+    map.nodes()
+        .forEach(node -> tokens.putIfAbsent(node.identity(), layout.config(node.name()).token()));
     rewrite(layout, map, tokens);
   }
 
@@ -76,11 +92,11 @@ public final class Amendments {
   public static StoreJoin joinOf(Path dir, String store) throws IOException {
     ClusterMap map = Layout.readClusterFile(dir).map();
     StoreSpec spec = map.store(store);
-    List<NodeSpec> nodes = map.nodesOf(store);
+    List<NodeSpec> nodes = map.nodes().stream().filter(node -> store.equals(node.store())).toList();
     List<Grant> grants =
         configsIn(dir).stream()
             .map(NodeConfig::read)
-            .filter(config -> store.equals(config.self().store()))
+            .filter(config -> store.equals(config.self().store()) && !config.self().standby())
             .sorted(Comparator.comparingInt(config -> config.self().shard()))
             .map(config -> Grant.of(config.name(), Role.NODE, config.token()))
             .toList();

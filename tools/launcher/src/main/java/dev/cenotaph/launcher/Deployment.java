@@ -74,7 +74,8 @@ public final class Deployment {
     Map<String, String> known = earlier == null ? Map.of() : earlier.nodeTokens();
     Map<String, String> nodeTokens = new LinkedHashMap<>();
     map.nodes()
-        .forEach(n -> nodeTokens.put(n.name(), known.getOrDefault(n.name(), Secrets.token())));
+        .forEach(
+            n -> nodeTokens.put(n.identity(), known.getOrDefault(n.identity(), Secrets.token())));
     return new KeysFile(
         KeysFile.FORMAT,
         earlier == null ? CertificateAuthority.create(map.id()) : earlier.ca(),
@@ -122,9 +123,9 @@ public final class Deployment {
         node.name(),
         map,
         host.listensOn(),
-        Objects.requireNonNull(keys.nodeTokens().get(node.name())),
+        Objects.requireNonNull(keys.nodeTokens().get(node.identity())),
         grants,
-        keys.ca().certify(node.name(), host.address()),
+        keys.ca().certify(node.identity(), host.address()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
         node.store() == null ? null : relays.of(host, node.name()));

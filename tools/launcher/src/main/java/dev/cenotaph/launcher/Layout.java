@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -135,7 +137,12 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
   }
 
   public Topology topology() {
-    return new Topology(cluster.map().authority().size(), cluster.stores());
+    Set<String> standbys =
+        cluster.nodes().stream()
+            .filter(NodeSpec::standby)
+            .map(NodeSpec::store)
+            .collect(Collectors.toSet());
+    return new Topology(cluster.map().authority().size(), cluster.stores(), standbys);
   }
 
   public int basePort() {

@@ -39,7 +39,7 @@ final class LayoutWriter {
             tokens,
             null);
     Map<String, String> nodeTokens =
-        Maps.toMap(Lists.transform(nodes, NodeSpec::name), node -> Secrets.token());
+        Maps.toMap(Lists.transform(nodes, NodeSpec::identity), node -> Secrets.token());
     write(dir, cluster, nodeTokens, Secrets.grants(tokens, nodeTokens));
   }
 
@@ -60,7 +60,7 @@ final class LayoutWriter {
               node.name(),
               cluster.map(),
               Ports.LOOPBACK,
-              Objects.requireNonNull(nodeTokens.get(node.name())),
+              Objects.requireNonNull(nodeTokens.get(node.identity())),
               grants,
               null,
               node.store() == null ? null : createStoreFolders(folder),

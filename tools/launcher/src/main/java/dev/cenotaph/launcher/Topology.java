@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
@@ -13,8 +14,12 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** How many authority nodes a cluster has, and which stores. */
-public record Topology(int authorityNodes, List<StoreSpec> stores) {
+/**
+ * How many authority nodes a cluster has, and which stores.
+ *
+ * @param standbys the external stores that have a second agent for each shard
+ */
+public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> standbys) {
   static final int DEFAULT_AUTHORITY_NODES = 3;
 
   public Topology {
@@ -26,8 +31,17 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
     Set<String> names = new HashSet<>();
     for (StoreSpec store : stores) {
       checkArgument(names.add(store.name()), "two stores are named %s", store.name());
+      checkArgument(
+          store.kind() == StoreKind.EXTERNAL || !standbys.contains(store.name()),
+          "%s is not external, so it has no agent to stand by for",
+          store.name());
     }
     stores = List.copyOf(stores);
+    standbys = Set.copyOf(standbys);
+  }
+
+  public Topology(int authorityNodes, List<StoreSpec> stores) {
+    this(authorityNodes, stores, Set.of());
   }
 
   /** Three authority nodes and the 14 standard stores, with one node each. */
@@ -42,7 +56,8 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
 
   /** The same stores, each with this lease. */
   public Topology withLease(Lease lease) {
-    return new Topology(authorityNodes, stores.stream().map(store -> store.with(lease)).toList());
+    return new Topology(
+        authorityNodes, stores.stream().map(store -> store.with(lease)).toList(), standbys);
   }
 
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
@@ -83,6 +98,9 @@ public record Topology(int authorityNodes, List<StoreSpec> stores) {
     for (StoreSpec store : stores) {
       for (int shard = 0; shard < store.shards(); shard++) {
         places.add(new Place(store.nodeName(shard), store.name(), shard));
+        if (standbys.contains(store.name())) {
+          places.add(new Place(NodeSpec.standbyName(store.nodeName(shard)), store.name(), shard));
+        }
       }
     }
     return places;

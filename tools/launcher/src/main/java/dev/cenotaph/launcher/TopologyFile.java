@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,14 @@ record TopologyFile(
   /** An external store judges its clients' writes itself, which it can do only under a lease. */
   private static final Lease EXTERNAL = new Lease(5, Lease.Use.ALWAYS);
 
-  record Store(String name, @Nullable StoreKind kind, @Nullable String primary) {
+  record Store(
+      String name, @Nullable StoreKind kind, @Nullable String primary, @Nullable Boolean standby) {
     Store {
       checkArgument(name != null, "a store needs a name");
+    }
+
+    Store(String name, @Nullable StoreKind kind, @Nullable String primary) {
+      this(name, kind, primary, null);
     }
   }
 
@@ -91,7 +97,11 @@ record TopologyFile(
     chosenSchedules().keySet().forEach(name -> named(name, "schedules"));
     return new Topology(
         requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
-        listed().stream().map(this::resolve).toList());
+        listed().stream().map(this::resolve).toList(),
+        listed().stream()
+            .filter(store -> requireNonNullElse(store.standby(), false))
+            .map(Store::name)
+            .collect(Collectors.toSet()));
   }
 
   private StoreSpec resolve(Store store) {

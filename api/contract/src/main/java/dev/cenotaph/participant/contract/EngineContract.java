@@ -242,6 +242,16 @@ public abstract class EngineContract {
     }
   }
 
+  @Test
+  final void earlierIncarnationChangesNothingOnceItIsShutOut() throws Exception {
+    Succession.of(store).checkEarlierEngineChangesNothing();
+  }
+
+  @Test
+  final void earlierIncarnationsWriteCannotLandAfterTheSweep() throws Exception {
+    Succession.of(store).checkLateWriteCannotFollowTheSweep();
+  }
+
   static Target all(String subject) {
     return new Target(subject, Long.MAX_VALUE);
   }

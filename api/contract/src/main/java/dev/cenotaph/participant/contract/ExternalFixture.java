@@ -2,9 +2,11 @@ package dev.cenotaph.participant.contract;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import dev.cenotaph.agent.ExternalStore;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 
@@ -12,13 +14,22 @@ import java.io.IOException;
  * The fixture of an {@link ExternalStore} whose data is in a server. As the agent does, it opens
  * the store again after each crash and restore. It needs {@code cenotaph-agent} on the class path.
  */
-public abstract class ExternalFixture implements CustodyFixture {
+public abstract class ExternalFixture implements CustodyFixture, RemoteFixture {
   private final ExternalStore.Opener opener;
+  private final Closer successors = Closer.create();
   private ExternalStore store;
 
   protected ExternalFixture(ExternalStore.Opener opener) throws IOException {
     this.opener = opener;
-    store = opener.open();
+    store = takeCharge(opener);
+  }
+
+  private static ExternalStore takeCharge(ExternalStore.Opener opener) throws IOException {
+    ExternalStore opened = opener.open();
+    if (opened.engine() instanceof RemoteEngine remote) {
+      remote.shutOutEarlierWriters();
+    }
+    return opened;
   }
 
   /** Kills the server, and starts it again. */
@@ -54,13 +65,19 @@ public abstract class ExternalFixture implements CustodyFixture {
     reopen();
   }
 
+  @Override
+  public final Engine openSuccessor() throws IOException {
+    return successors.register(opener.open()).engine();
+  }
+
   private void reopen() throws IOException {
     store.close();
-    store = opener.open();
+    store = takeCharge(opener);
   }
 
   @Override
   public void close() throws IOException {
+    successors.close();
     store.close();
   }
 }

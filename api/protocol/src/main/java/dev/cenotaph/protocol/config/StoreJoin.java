@@ -9,8 +9,8 @@ import java.util.List;
 /**
  * What the authority is told of a store that joins a running cluster.
  *
- * @param nodes in shard order
- * @param grants for those nodes, in the same order
+ * @param nodes in shard order, with any standby somewhere after its node
+ * @param grants one for each shard, in order
  */
 public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants) {
   private static final int MAX_SHARDS = 1000;
@@ -20,21 +20,15 @@ public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants
         spec != null && nodes != null && grants != null, "spec, nodes and grants are required");
     checkArgument(spec.shards() <= MAX_SHARDS, "a store joins with up to %s shards", MAX_SHARDS);
     checkArgument(
-        nodes.size() == spec.shards() && grants.size() == spec.shards(),
+        nodes.stream().allMatch(node -> node != null && node.name() != null), "a node has no name");
+    List<NodeSpec> firsts = nodes.stream().filter(node -> !node.standby()).toList();
+    checkArgument(
+        firsts.size() == spec.shards() && grants.size() == spec.shards(),
         "each shard needs one node and one grant");
+    nodes.forEach(node -> check(spec, node));
     for (int shard = 0; shard < spec.shards(); shard++) {
       String name = spec.nodeName(shard);
-      NodeSpec node = nodes.get(shard);
-      checkArgument(
-          node != null
-              && name.equals(node.name())
-              && spec.name().equals(node.store())
-              && node.shard() == shard
-              && node.rpc() != null
-              && HostAndPort.fromString(node.rpc()).hasPort(),
-          "node %s must be %s, with the host and port of its gRPC API",
-          shard,
-          name);
+      checkArgument(name.equals(firsts.get(shard).name()), "node %s must be %s", shard, name);
       Grant grant = grants.get(shard);
       checkArgument(
           grant != null
@@ -46,6 +40,21 @@ public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants
           shard,
           name);
     }
+  }
+
+  private static void check(StoreSpec spec, NodeSpec node) {
+    checkArgument(
+        spec.name().equals(node.store())
+            && node.shard() < spec.shards()
+            && node.identity().equals(spec.nodeName(node.shard()))
+            && node.rpc() != null
+            && HostAndPort.fromString(node.rpc()).hasPort(),
+        "node %s must be a shard of %s, with the host and port of its gRPC API",
+        node.name(),
+        spec.name());
+    checkArgument(
+        !node.standby() || spec.kind() == StoreKind.EXTERNAL,
+        "only an external store has a standby");
   }
 
   /**

@@ -74,6 +74,32 @@ class LeasesTest extends AuthorityFixture {
     assertThat(call).isCompleted();
   }
 
+  @Test
+  void aSuccessorStartsWhileAnErasureWaitsOutTheDeadHoldersLease() {
+    CompletableFuture<?> call = request("a");
+
+    CompletableFuture<?> start =
+        participants.start(startRequest("search-0", 3, 2).toBuilder().setLeaseMs(LEASE_MS).build());
+
+    assertThat(settled(start)).isCompleted();
+    assertThat(call).isNotDone();
+  }
+
+  @Test
+  void aMemberThatLacksAStartDoesNotAnswerItsFirstBarrier() {
+    BarrierRequest first =
+        BarrierRequest.newBuilder()
+            .setRound(1)
+            .setFrom(incarnation("search-0", 3))
+            .setLease(LeaseClaim.newBuilder().setLengthMs(LEASE_MS).setStarting(true))
+            .build();
+    assertThat(node(1).barriers().answer(first)).isEmpty();
+
+    start("search-0", 3, 2);
+
+    assertThat(node(1).barriers().answer(first)).isPresent();
+  }
+
   private CompletableFuture<?> request(String subject) {
     return settled(authority.erase(List.of(change(subject, 0)), "ann"));
   }

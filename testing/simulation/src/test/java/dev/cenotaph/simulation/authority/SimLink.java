@@ -54,6 +54,7 @@ public final class SimLink implements AuthorityLink {
 
   @Override
   public void listen(ObjIntConsumer<BarrierReply> listener) {
+    streams.clear();
     IntStream.rangeClosed(0, members())
         .forEach(i -> streams.add(reply -> listener.accept(reply, i)));
   }

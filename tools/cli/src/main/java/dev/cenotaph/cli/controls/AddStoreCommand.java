@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
     footer = {
       "  cenotaph store add notes --kind key-value --shards 2 --dir run",
       "  cenotaph store add notes-copy --primary notes --dir run",
+      "  cenotaph store add cache --kind external --standby --dir run",
       "  cenotaph store add notes --dir production"
     })
 final class AddStoreCommand extends StoreCommands.OneStore {
@@ -45,6 +47,12 @@ final class AddStoreCommand extends StoreCommands.OneStore {
       description = "Make it a replica of this store.")
   @Nullable String primary;
 
+  @Option(
+      names = "--standby",
+      description =
+          "Lay out a second agent for an external store, even one that was added earlier.")
+  boolean standby;
+
   @Override
   protected void run() throws IOException {
     HttpApi api = httpApi();
@@ -59,7 +67,11 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           store);
     }
     ClusterMap map = clusterFile().map();
-    if (map.nodesOf(store).isEmpty()) {
+    boolean isNew = map.nodesOf(store).isEmpty();
+    checkArgument(
+        !standby || (isNew ? described(map) : map.store(store)).kind() == StoreKind.EXTERNAL,
+        "--standby is for an external store");
+    if (isNew) {
       checkArgument(
           clusterFile().caPem() == null,
           "Add %s to the topology, and run \"cenotaph init\" again first",
@@ -75,8 +87,22 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           "%s exists, with another kind, primary or number of shards",
           store);
     }
+    boolean gainsStandby =
+        standby && map.nodes().stream().noneMatch(n -> n.standby() && store.equals(n.store()));
+    if (gainsStandby) {
+      checkArgument(
+          clusterFile().caPem() == null,
+          "Give %s a standby in the topology, and run \"cenotaph init\" again",
+          store);
+      Amendments.addStandby(Layout.open(dir), store);
+    }
     JsonNode added = api.post("/v1/stores", Amendments.joinOf(dir, store));
-    print(added, store + " is registered" + start());
+    String restart =
+        gainsStandby && !isNew
+            ? "\nFirst restart the running agent, and the authority's nodes and the apps one by one,"
+                + " so that they know of the standby."
+            : "";
+    print(added, store + " is registered" + start() + restart);
   }
 
   private StoreSpec described(ClusterMap map) {
@@ -94,7 +120,10 @@ final class AddStoreCommand extends StoreCommands.OneStore {
     LocalCluster cluster = localCluster();
     List<String> nodes = Lists.transform(clusterFile().map().nodesOf(store), NodeSpec::name);
     if (cluster.layout().isAgent(nodes.get(0))) {
-      return ". Start its agent with " + cluster.layout().folder(nodes.get(0)).config();
+      return clusterFile().nodes().stream()
+          .filter(node -> store.equals(node.store()))
+          .map(node -> cluster.layout().folder(node.name()).config().toString())
+          .collect(Collectors.joining(", and one with ", ". Start its agent with ", ""));
     }
     for (String node : nodes) {
       cluster.node(node).start();

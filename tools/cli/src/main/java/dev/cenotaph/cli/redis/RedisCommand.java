@@ -23,9 +23,18 @@ import picocli.CommandLine.Parameters;
       "  cenotaph redis note-backup cache.json monday 7"
     })
 public final class RedisCommand {
+  private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
+
   @Command(
-      description = "Run the database's agent, until it is stopped.",
-      footer = {"%nExamples:", "  cenotaph redis agent cache.json run/nodes/cache-0/node.json"})
+      description = {
+        "Run the database's agent, until it is stopped.",
+        "If the store has a standby, run a second agent with its node.json. Either takes over from the other."
+      },
+      footer = {
+        "%nExamples:",
+        "  cenotaph redis agent cache.json run/nodes/cache-0/node.json",
+        "  cenotaph redis agent cache.json run/nodes/cache-0-standby/node.json"
+      })
   void agent(
       @Parameters(paramLabel = "FILE") Path file,
       @Parameters(paramLabel = "NODE_JSON", description = "Of an external store.") String node) {
@@ -35,13 +44,28 @@ public final class RedisCommand {
 
   @Command(
       name = "note-backup",
-      description = "Record a backup that you are about to take.",
+      description = {
+        "Record a backup that you are about to take.",
+        "It returns once the authority has the note, and fails if no agent passes it on within 30 s."
+      },
       footer = {"%nExamples:", "  cenotaph redis note-backup cache.json monday 7"})
   void noteBackup(
       @Parameters(paramLabel = "FILE") Path file,
       @Parameters(paramLabel = "ID") String id,
       @Parameters(paramLabel = "DAYS", description = "How long you keep it.") int days)
+      throws IOException, InterruptedException {
+    RedisConfig config = RedisConfig.read(file);
+    NotedBackups.note(config, id, Duration.ofDays(days));
+    NotedBackups.awaitRecorded(config, id, AGENT_PATIENCE);
+  }
+
+  @Command(
+      name = "note-backup-deleted",
+      description = "Take a backup that you have destroyed off the certificates.",
+      footer = {"%nExamples:", "  cenotaph redis note-backup-deleted cache.json monday"})
+  void noteBackupDeleted(
+      @Parameters(paramLabel = "FILE") Path file, @Parameters(paramLabel = "ID") String id)
       throws IOException {
-    NotedBackups.note(RedisConfig.read(file), id, Duration.ofDays(days));
+    NotedBackups.noteDeleted(RedisConfig.read(file), id);
   }
 }
