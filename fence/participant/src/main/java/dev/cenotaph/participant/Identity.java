@@ -14,7 +14,9 @@ public record Identity(String clusterId, StoreSpec store, int shard) {
     StoreSpec spec = config.cluster().store(store);
     int shard = config.self().shard();
     checkArgument(
-        shard >= 0 && shard < spec.shards() && spec.nodeName(shard).equals(config.name()),
+        shard >= 0
+            && shard < spec.shards()
+            && spec.nodeName(shard).equals(config.self().identity()),
         "The configuration makes node %s shard %s of %s, which has %s. A node's shard is the"
             + " number that ends its name, and must be below the store's number of shards",
         config.name(),
