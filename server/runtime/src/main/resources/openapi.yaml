@@ -114,6 +114,7 @@ paths:
         - {name: state, in: query, schema: {type: string, enum: [partial, complete, held, cancelled]}}
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: ticket, in: query, schema: {type: string}}
+        - {name: ids, in: query, description: "Erasure ids and ranges, such as 3,10-20", schema: {type: string}}
         - {name: at_risk, in: query, schema: {type: boolean}}
         - {name: older_than_s, in: query, schema: {type: integer}}
         - {name: newer_than_s, in: query, schema: {type: integer}}
@@ -1111,7 +1112,7 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at]
+      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1129,12 +1130,18 @@ components:
         holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
         cancelled_by: {type: [string, "null"]}
         cancelled_at: {type: [string, "null"], format: date-time}
+        first_completed_at: {type: [string, "null"], format: date-time, description: "It stays when a lapse or a new store makes the erasure partial again"}
+        unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
+        nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost"}
+        reopened_at: {type: [string, "null"], format: date-time}
+        reopened_by: {type: [string, "null"]}
     Progress:
       type: object
-      required: [rows_removed, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired]
+      required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired]
       additionalProperties: false
       properties:
         rows_removed: {type: integer}
+        count_exact: {type: boolean, description: "False while pending, and whenever rows_removed is only a lower bound"}
         attempts: {type: integer}
         last_error: {type: [string, "null"]}
         retry_at: {type: [string, "null"], format: date-time}
@@ -1144,7 +1151,7 @@ components:
         retired: {type: boolean}
     ErasureSummary:
       type: object
-      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons]
+      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons, unconfirmed_stores, nothing_found, reopened_at]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1158,6 +1165,9 @@ components:
         due_at: {type: [string, "null"], format: date-time}
         at_risk: {type: boolean}
         hold_reasons: {type: array, items: {type: string}}
+        unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
+        nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost"}
+        reopened_at: {type: [string, "null"], format: date-time}
     BatchResult:
       type: object
       required: [id, subject, generation, result]
@@ -1218,6 +1228,7 @@ components:
         ended_by: {type: [string, "null"]}
         ended_at: {type: [string, "null"], format: date-time}
         started_erasure_id: {type: [string, "null"]}
+        warnings: {type: array, items: {type: string, enum: [not_found, uncounted]}, description: "Only when it is placed, and no store showed a row of the subject"}
     Token:
       type: object
       required: [name, role, stores, created_by, created_at, revoked_by, revoked_at]
@@ -1315,8 +1326,11 @@ components:
         generation: {type: integer}
         requested_by: {type: string}
         requested_at: {type: string, format: date-time}
+        first_completed_at: {type: [string, "null"], format: date-time}
         issued_at: {type: string, format: date-time}
         stores: {type: object, additionalProperties: {type: object}}
+        unconfirmed_stores: {type: array, items: {type: string}}
+        nothing_found: {type: boolean}
         algorithm: {type: string}
         key_id: {type: string}
         signature: {type: string, contentEncoding: base64}

@@ -26,10 +26,15 @@ import {
 
 const EVENTS_READ = 500;
 
+const isLowerBound = (store) => store.verified_at && !store.count_exact;
+
 const STORE_COLUMNS = [
   column("Store", (s) => h("strong", null, s.name)),
   column("Status", storeStatus),
-  numeric("Rows removed", (s) => s.rows_removed),
+  {
+    ...numeric("Rows removed"),
+    cell: (s) => `${isLowerBound(s) ? "at least " : ""}${number(s.rows_removed)}`,
+  },
   numeric("Attempts", (s) => s.attempts),
   column(
     "Last error",
@@ -101,11 +106,11 @@ function storeStatus(store) {
 function summary(erasure, stores) {
   const verified = stores.filter((s) => !s.pending && s.verified_at).length;
   const rows = stores.reduce((sum, s) => sum + s.rows_removed, 0);
-  const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${count(rows, "row")} removed`;
+  const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${stores.some(isLowerBound) ? "at least " : ""}${count(rows, "row")} removed`;
   return card(
     null,
     row(h("h2", { class: "subject" }, code(erasure.subject)), stateBadge(erasure.state)),
-    h("div", { role: "status", class: "stack" }, verdict(erasure, stores)),
+    h("div", { role: "status", class: "stack" }, verdict(erasure), cautions(erasure)),
     stores.length > 0 &&
       h(
         "div",
@@ -117,19 +122,19 @@ function summary(erasure, stores) {
       Ticket: erasure.ticket,
       "Requested by": erasure.requested_by,
       Requested: moment(erasure.requested_at),
+      "First complete": moment(erasure.first_completed_at),
       Due: due(erasure),
       Generation: erasure.generation,
     }),
   );
 }
 
-function verdict(erasure, stores) {
-  const unverified = stores.filter((s) => !s.pending && !s.verified_at).map((s) => s.name);
+function verdict(erasure) {
   switch (erasure.state) {
     case "partial":
       return notice(
         "warn",
-        `Not complete: waiting for ${some(erasure.pending_stores, 6)}. Writes are refused and reads return nothing, but rows may remain.`,
+        `Not complete: waiting for ${some(erasure.pending_stores, 6)}. ${erasure.reopened_at ? "Rows from before the erasure are hidden, but" : "Writes are refused and reads return nothing, but rows"} may remain.`,
       );
     case "held":
       return notice(
@@ -139,13 +144,33 @@ function verdict(erasure, stores) {
     case "cancelled":
       return notice("plain", `Cancelled by ${erasure.cancelled_by}. Nothing was erased.`);
     default:
-      return unverified.length
-        ? notice(
-            "warn",
-            `Every store in service has confirmed zero rows. Retired without confirming: ${unverified.join(", ")}.`,
-          )
+      return cautions(erasure).length > 0
+        ? notice("plain", "Every store in service has confirmed that no erased row is left.")
         : notice("good", "Every store has confirmed zero rows by an independent check.");
   }
+}
+
+/** What keeps an erasure from meaning that no store holds the person. */
+function cautions({ nothing_found, unconfirmed_stores, reopened_at, reopened_by }) {
+  return [
+    nothing_found &&
+      notice(
+        "warn",
+        "No store that was checked held a row of this id, so nothing was removed. Check it for a typo.",
+      ),
+    unconfirmed_stores.length > 0 &&
+      notice(
+        "warn",
+        `Retired without confirming: ${unconfirmed_stores.join(", ")}. Not checked, so rows may remain there.`,
+      ),
+    reopened_at &&
+      notice(
+        "warn",
+        `Reopened by ${reopened_by} at `,
+        moment(reopened_at),
+        ". Rows written since then are not covered by this erasure.",
+      ),
+  ].filter(Boolean);
 }
 
 function certificate({ id, state }) {

@@ -43,7 +43,12 @@ const EXPORT_PAGE = 1000;
 const COLUMNS = [
   column("Subject", (e) => erasureLink(e.id, code(e.subject))),
   column("Id", (e) => e.id),
-  column("State", (e) => stateBadge(e.state)),
+  column("State", (e) => [
+    stateBadge(e.state),
+    e.nothing_found && badge("warn", "No rows found"),
+    e.unconfirmed_stores.length > 0 && badge("warn", `Not checked: ${some(e.unconfirmed_stores)}`),
+    e.reopened_at && badge("plain", "Reopened"),
+  ]),
   column("Waiting for", (e) => some([...e.pending_stores, ...e.hold_reasons])),
   column("Ticket", (e) => e.ticket),
   column("Requested", (e) => relative(e.requested_at)),
@@ -136,6 +141,9 @@ async function exportList(filter, signal) {
         e.requested_by,
         e.requested_at,
         e.due_at,
+        e.unconfirmed_stores.join(" "),
+        String(e.nothing_found),
+        e.reopened_at,
       ]),
     );
     if (rows.length > EXPORT_ITEMS)
@@ -153,6 +161,9 @@ async function exportList(filter, signal) {
       "requested_by",
       "requested_at",
       "due_at",
+      "unconfirmed_stores",
+      "nothing_found",
+      "reopened_at",
     ],
     rows,
   );

@@ -15,10 +15,24 @@ export function holdsPage({ query, signal, operator }) {
     draw: (holds) => holdsTable(holds, operator, refresh),
   });
 
+  const doubt = h("div", { role: "status" });
+
   async function place({ subject, reason, expires }, fields) {
-    await post("/v1/holds", { subject, reason, expires_at: endOfDay(expires) });
+    const { warnings } = await post("/v1/holds", {
+      subject,
+      reason,
+      expires_at: endOfDay(expires),
+    });
     fields.reset();
     toast("hold", `${subject} is under a legal hold.`);
+    update(
+      doubt,
+      warnings.length > 0 &&
+        notice(
+          "bad",
+          `No store that answered has a row of ${subject}. If the id is mistyped, the person is not protected.`,
+        ),
+    );
     await refresh();
   }
 
@@ -33,6 +47,7 @@ export function holdsPage({ query, signal, operator }) {
       input("Last day (optional, UTC)", "expires", { type: "date" }),
       submit("Place hold"),
     ),
+    doubt,
   );
   const search = searchForm(
     "holds",

@@ -24,7 +24,7 @@ const WARNINGS = {
   not_found: {
     tone: "bad",
     label: "Found nowhere",
-    advice: "No store has a row for this id. Check it for a typo.",
+    advice: "No store that answered has a row for this id. Check it for a typo.",
   },
   large: {
     tone: "warn",

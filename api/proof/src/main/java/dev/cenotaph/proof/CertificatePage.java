@@ -49,6 +49,7 @@ public final class CertificatePage {
         "Requested by", "requested_by",
         "Requested at", "requested_at",
         "Acknowledged at", "acknowledged_at",
+        "First complete at", "first_completed_at",
         "This copy issued at", "issued_at");
     stores();
     list("Since the erasure", words.since());
@@ -84,7 +85,8 @@ public final class CertificatePage {
       row(
           "td",
           entry.getKey(),
-          store.path("rows_removed").asText(),
+          (verified.isObject() && !store.path("count_exact").asBoolean(true) ? "at least " : "")
+              + store.path("rows_removed").asText(),
           time(verified.path("at"), "NOT CONFIRMED"),
           verified.isObject()
               ? verified.path("node").asText() + ", " + verified.path("incarnation")

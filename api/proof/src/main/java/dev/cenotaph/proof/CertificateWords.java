@@ -2,27 +2,44 @@ package dev.cenotaph.proof;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** A certificate in plain sentences, for a terminal and for the printable page alike. */
 public record CertificateWords(JsonNode certificate) {
   public String summary() {
     List<JsonNode> stores = certificate.path("stores").valueStream().toList();
+    List<JsonNode> verified =
+        stores.stream().filter(store -> store.hasNonNull("verified")).toList();
+    // A certificate from 0.1.0 does not say whether its counts are exact.
+    boolean exact = verified.stream().allMatch(store -> store.path("count_exact").asBoolean(true));
+    Set<String> named = new HashSet<>();
+    certificate.path("stores").fieldNames().forEachRemaining(named::add);
+    certificate.path("unconfirmed_stores").forEach(store -> named.add(store.asText()));
     return say(
-        "Erasure %s removed %s rows of %s, and %s of %s stores verified that none remained.",
+        "Erasure %s removed %s%s rows of %s, and %s of %s stores verified that none remained.",
         certificate.path("erasure_id"),
+        exact ? "" : "at least ",
         stores.stream().mapToLong(store -> store.path("rows_removed").asLong()).sum(),
         certificate.path("subject"),
-        stores.stream().filter(store -> store.hasNonNull("verified")).count(),
-        stores.size());
+        verified.size(),
+        named.size());
   }
 
   /** What a reader must not overlook. */
   public List<String> cautions() {
     List<String> cautions = new ArrayList<>();
+    if (certificate.path("nothing_found").asBoolean()) {
+      cautions.add(
+          say(
+              "No store that was checked held a row of %s, so nothing was removed. If the id is"
+                  + " mistyped, the person's data is still there.",
+              certificate.path("subject")));
+    }
     for (JsonNode store : certificate.path("unconfirmed_stores")) {
       cautions.add(say("%s was retired without confirming. Its data is not covered.", store));
     }

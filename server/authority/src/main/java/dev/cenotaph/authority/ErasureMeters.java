@@ -2,12 +2,11 @@ package dev.cenotaph.authority;
 
 import com.google.common.base.Suppliers;
 import dev.cenotaph.authority.service.Authority;
-import dev.cenotaph.authority.state.Catalog;
+import dev.cenotaph.authority.state.PartialCensus;
+import dev.cenotaph.authority.state.PartialCensus.Tally;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.StoreStatus;
-import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.authority.state.View;
-import dev.cenotaph.core.Positions;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -20,16 +19,9 @@ import java.util.function.Supplier;
 
 /** Meters of the erasures that are still owed. They are worked out on the thread that scrapes. */
 final class ErasureMeters {
-  private static final int STRETCH = 8192;
 
-  /** One scrape's gauges share one census, which reads every unconfirmed entry. */
+  /** One scrape's gauges share one census. */
   private static final Duration CENSUS_LIFE = Duration.ofSeconds(2);
-
-  private static final class Census {
-    long partial;
-    long overdue;
-    long oldestMs;
-  }
 
   private final StateSource state;
   private final MeterRegistry meters;
@@ -41,19 +33,22 @@ final class ErasureMeters {
 
   static void bind(Authority authority, StateSource state, MeterRegistry meters) {
     ErasureMeters all = new ErasureMeters(state, meters);
-    Supplier<Census> census = Suppliers.memoizeWithExpiration(all::census, CENSUS_LIFE);
+    PartialCensus partial = new PartialCensus();
+    Supplier<Tally> census =
+        Suppliers.memoizeWithExpiration(
+            () -> partial.count(state::read, System.currentTimeMillis()), CENSUS_LIFE);
     all.gauge(
         "cenotaph.erasures.partial",
         "Erasures that some store has yet to confirm",
-        () -> census.get().partial);
+        () -> census.get().partial());
     all.gauge(
         "cenotaph.erasures.overdue",
         "Partial erasures past their due date",
-        () -> census.get().overdue);
+        () -> census.get().overdue());
     all.gauge(
         "cenotaph.erasures.oldest.partial.seconds",
         "Time since the oldest partial erasure was requested",
-        () -> census.get().oldestMs / 1000.0);
+        () -> Math.max(0, System.currentTimeMillis() - census.get().oldestAtMs()) / 1000.0);
     all.gauge(
         "cenotaph.authority.ready",
         "1 once this node has caught up",
@@ -106,27 +101,6 @@ final class ErasureMeters {
 
   private List<StoreStatus> stores() {
     return state.read(View::stores).orElse(List.of());
-  }
-
-  private Census census() {
-    Census census = new Census();
-    long nowMs = System.currentTimeMillis();
-    Positions left = state.read(view -> view.catalog().unsettled()).orElse(Positions.NONE);
-    while (!left.isEmpty()) {
-      Positions stretch = left.lowest(STRETCH);
-      for (Catalog.Entry entry : state.read(view -> partial(view, stretch)).orElse(List.of())) {
-        census.partial++;
-        census.overdue += Terms.dueAtMs(entry.intent()) < nowMs ? 1 : 0;
-        census.oldestMs = Math.max(census.oldestMs, nowMs - entry.intent().getAtMs());
-      }
-      left = left.minus(stretch);
-    }
-    return census;
-  }
-
-  private static List<Catalog.Entry> partial(View view, Positions positions) {
-    Catalog catalog = view.catalog();
-    return catalog.entries(positions).stream().filter(one -> !catalog.isComplete(one)).toList();
   }
 
   private void gauge(String name, String description, Supplier<Number> value) {

@@ -68,9 +68,12 @@ class StoreControlsTest {
         ExitGuard ignored =
             new ExitGuard(() -> Io.run(() -> LocalCluster.of(Layout.open(dir)).killAll()))) {
       cluster.put("ledger-0", "ann", 1, "row").expect(200);
-      cluster.awaitComplete(cluster.erase("gone"));
+      String gone = cluster.erase("gone");
+      JsonNode completedAt = cluster.awaitComplete(gone).get("first_completed_at");
       assertThat(cli(dir, 0, "store", "add", "notes", "--kind", "key-value", "--shards", "2"))
           .contains("serving");
+      assertThat(cluster.awaitComplete(gone).get("first_completed_at")).isEqualTo(completedAt);
+      assertThat(cli(dir, 0, "certificate", "gone")).contains("\"notes\"", completedAt.asText());
       cli(dir, 0, "store", "add", "second", "--primary", "ledger");
       try (CenotaphClient client =
           new CenotaphClient(Layout.readClusterFile(dir), cluster.tokens.writer())) {
@@ -96,6 +99,8 @@ class StoreControlsTest {
       JsonNode notes = cluster.awaitComplete(id).at("/stores/notes");
       assertThat(notes.get("retired").asBoolean()).isTrue();
       assertThat(notes.get("verified_at").isNull()).isTrue();
+      assertThat(cli(dir, 0, "erase", "cy", "--yes", "--wait"))
+          .contains("NOT checked, because retired: notes");
       assertThat(cli(dir, 2, "store", "add", "notes", "--kind", "blob")).contains("was retired");
 
       // The API, unlike the command, cannot take a store out of the folder's files.

@@ -35,8 +35,9 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     RegisteredStores stores = new RegisteredStores(authority, directory);
     new ErasureRoutes(authority).addTo(routes);
     new SubjectRoutes(authority).addTo(routes);
-    new Previews(authority.controls(), stores).addTo(routes);
-    new HoldRoutes(authority).addTo(routes);
+    Previews previews = new Previews(authority.controls(), stores);
+    previews.addTo(routes);
+    new HoldRoutes(authority, previews).addTo(routes);
     new AlertRoutes(authority.controls()).addTo(routes);
     new TokenRoutes(config, authority.controls(), stores).addTo(routes);
     new StoreRoutes(config, authority, stores, audit).addTo(routes);

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.ErasureView.State;
 import dev.cenotaph.authority.state.Catalog;
@@ -10,11 +11,14 @@ import dev.cenotaph.core.Positions;
 import io.javalin.http.Context;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a list of erasures is narrowed to. An empty text, or a null state, matches all.
  *
+ * @param ids the erasures asked for by id, or null
  * @param sinceMs the earliest time of request
  * @param untilMs the first time that is too late
  */
@@ -22,9 +26,11 @@ record ErasureFilter(
     @Nullable State state,
     String subject,
     String ticket,
+    @Nullable Positions ids,
     boolean atRisk,
     long sinceMs,
     long untilMs) {
+  private static final Pattern ID_RANGE = Pattern.compile("([0-9]{1,18})(?:-([0-9]{1,18}))?");
 
   static ErasureFilter of(Context context) {
     Calls.allowParameters(
@@ -32,6 +38,7 @@ record ErasureFilter(
         "state",
         "subject",
         "ticket",
+        "ids",
         "at_risk",
         "older_than_s",
         "newer_than_s",
@@ -43,6 +50,7 @@ record ErasureFilter(
         state.isEmpty() ? null : State.valueOf(state.toUpperCase(Locale.ROOT)),
         Calls.subjectFilter(context),
         ticket,
+        ids(context),
         parameter(context, "at_risk", "true|false", "a truth value").equals("true"),
         ago(context, "newer_than_s", Long.MIN_VALUE),
         ago(context, "older_than_s", Long.MAX_VALUE));
@@ -51,6 +59,9 @@ record ErasureFilter(
   /** The numbers of the held and cancelled requests that may match. */
   Positions requests(HoldBook book) {
     Positions numbers = Positions.NONE;
+    if (ids != null) {
+      return numbers;
+    }
     if (allows(State.HELD)) {
       numbers = book.numbers().waiting();
     }
@@ -71,6 +82,10 @@ record ErasureFilter(
             sinceMs == Long.MIN_VALUE ? 1 : catalog.lastBefore(sinceMs) + 1,
             untilMs == Long.MAX_VALUE ? through : Math.min(through, catalog.lastBefore(untilMs)));
     positions = subject.isEmpty() ? positions : positions.intersect(catalog.of(subject));
+    positions = ids == null ? positions : positions.intersect(ids);
+    if (state == State.COMPLETE) {
+      return positions.minus(catalog.unconfirmed().byStores());
+    }
     return state == State.PARTIAL || atRisk ? positions.intersect(catalog.unsettled()) : positions;
   }
 
@@ -83,6 +98,23 @@ record ErasureFilter(
 
   private boolean allows(State wanted) {
     return state == null || state == wanted;
+  }
+
+  private static @Nullable Positions ids(Context context) {
+    String text = parameter(context, "ids", "[0-9,-]+", "ids and ranges, such as 3,10-20");
+    if (text.isEmpty()) {
+      return null;
+    }
+    Positions ids = Positions.NONE;
+    for (String part : Splitter.on(',').split(text)) {
+      Matcher range = ID_RANGE.matcher(part);
+      checkArgument(range.matches(), "\"ids\" must be ids and ranges, such as 3,10-20");
+      long first = Long.parseLong(range.group(1));
+      long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
+      checkArgument(first <= last, "The range %s of \"ids\" runs backwards", part);
+      ids = ids.plus(Positions.range(first, last));
+    }
+    return ids;
   }
 
   private static long ago(Context context, String name, long otherwise) {

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.PartialCensus;
 import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
@@ -14,12 +15,12 @@ import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
+import dev.cenotaph.protocol.v1.Erasure;
 import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class ErasureListing {
   private static final int STRETCHES_PER_PAGE = 16;
 
   private final Controls controls;
+  private final PartialCensus census = new PartialCensus();
 
   record Item(
       String id,
@@ -45,7 +47,10 @@ final class ErasureListing {
       @Nullable String ticket,
       @Nullable String dueAt,
       boolean atRisk,
-      List<String> holdReasons) {}
+      List<String> holdReasons,
+      List<String> unconfirmedStores,
+      boolean nothingFound,
+      @Nullable String reopenedAt) {}
 
   record Counts(long partial, long complete, long held, long cancelled, long atRisk) {}
 
@@ -53,16 +58,6 @@ final class ErasureListing {
   private record Search(long request, long position, List<Item> items) {
     boolean over() {
       return request == 0 && position == 0;
-    }
-  }
-
-  private record Census(long erasures, Positions unsettled, HoldBook.Numbers requests) {}
-
-  /** Of the open ones in a stretch. */
-  private record Tally(long open, long atRisk) {
-    static Tally ofDueDates(LongStream dueAtMs) {
-      long[] all = dueAtMs.toArray();
-      return new Tally(all.length, LongStream.of(all).filter(State.PARTIAL::atRisk).count());
     }
   }
 
@@ -97,45 +92,34 @@ final class ErasureListing {
 
   void count(Context context) {
     Calls.allowParameters(context);
-    Census census =
-        read(
-            view ->
-                new Census(
-                    view.catalog().count(),
-                    view.catalog().unsettled(),
-                    view.controls().holds().numbers()));
-    Tally partial = tally(census.unsettled, ErasureListing::dueDatesOfPartial);
-    Tally held = tally(census.requests.waiting(), ErasureListing::dueDatesOfRequests);
+    long nowMs = System.currentTimeMillis();
+    PartialCensus.Tally partial = census.count(this::readState, nowMs);
+    long erasures = read(view -> view.catalog().count());
+    HoldBook.Numbers requests = read(view -> view.controls().holds().numbers());
     Bodies.write(
         context,
         new Counts(
-            partial.open,
-            census.erasures - partial.open,
-            held.open,
-            census.requests.cancelled().size(),
-            partial.atRisk + held.atRisk));
+            partial.partial(),
+            erasures - partial.partial(),
+            requests.waiting().size(),
+            requests.cancelled().size(),
+            partial.atRisk() + requestsAtRisk(requests.waiting(), nowMs)));
   }
 
-  private Tally tally(Positions all, BiFunction<View, Positions, LongStream> dueDates) {
-    Tally total = new Tally(0, 0);
-    for (Positions left = all; !left.isEmpty(); ) {
+  private long requestsAtRisk(Positions waiting, long nowMs) {
+    long atRisk = 0;
+    for (Positions left = waiting; !left.isEmpty(); ) {
       Positions stretch = left.lowest(STRETCH);
-      Tally more = read(view -> Tally.ofDueDates(dueDates.apply(view, stretch)));
-      total = new Tally(total.open + more.open, total.atRisk + more.atRisk);
+      atRisk +=
+          read(
+              view ->
+                  stretch.stream()
+                      .map(n -> view.controls().holds().request(n).orElseThrow().getDueAtMs())
+                      .filter(dueAtMs -> Terms.atRisk(dueAtMs, nowMs))
+                      .count());
       left = left.minus(stretch);
     }
-    return total;
-  }
-
-  private static LongStream dueDatesOfPartial(View view, Positions positions) {
-    Catalog catalog = view.catalog();
-    return catalog.entries(positions).stream()
-        .filter(entry -> !catalog.isComplete(entry))
-        .mapToLong(entry -> Terms.dueAtMs(entry.intent()));
-  }
-
-  private static LongStream dueDatesOfRequests(View view, Positions numbers) {
-    return numbers.stream().map(n -> view.controls().holds().request(n).orElseThrow().getDueAtMs());
+    return atRisk;
   }
 
   private static Search requests(View view, ErasureFilter filter, Search from, int wanted) {
@@ -178,18 +162,22 @@ final class ErasureListing {
 
   private static Item item(Entry entry, State state, Catalog catalog) {
     long dueAtMs = Terms.dueAtMs(entry.intent());
+    Erasure erasure = catalog.summary(entry);
     return new Item(
         Long.toString(entry.id()),
         entry.subject(),
         entry.generation(),
         state,
-        catalog.pendingStores(entry),
+        erasure.getPendingStoresList(),
         entry.intent().getBy(),
         Calls.time(entry.intent().getAtMs()),
         Strings.emptyToNull(entry.intent().getTicket()),
         Calls.time(dueAtMs),
         state.atRisk(dueAtMs),
-        List.of());
+        List.of(),
+        erasure.getUnconfirmedStoresList(),
+        erasure.getNothingFound(),
+        Calls.time(erasure.getReopenedAtMs()));
   }
 
   private static Item item(HeldRequest request, HoldBook book) {
@@ -207,11 +195,18 @@ final class ErasureListing {
         state.atRisk(request.getDueAtMs()),
         state == State.HELD
             ? book.activeOn(request.getSubject()).stream().map(Hold::getReason).toList()
-            : List.of());
+            : List.of(),
+        List.of(),
+        false,
+        null);
   }
 
   private static long lastRequest(View view) {
     return view.controls().holds().numbers().requests();
+  }
+
+  private <T> Optional<T> readState(Function<View, T> reader) {
+    return Optional.of(read(reader));
   }
 
   private <T> T read(Function<View, T> reader) {

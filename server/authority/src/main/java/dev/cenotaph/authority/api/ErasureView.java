@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * An erasure, or a request that a hold has kept from becoming one, as the HTTP API shows it.
  *
  * @param generation null unless there is a tombstone
+ * @param firstCompletedAt it stays when a lapse or a new store makes the erasure partial again
+ * @param unconfirmedStores retired without confirming, and so never checked
+ * @param nothingFound no store that was checked held a row
  * @param requestId the id that the request had while it was held
  */
 record ErasureView(
@@ -37,7 +40,12 @@ record ErasureView(
     @Nullable String requestId,
     List<HoldView> holds,
     @Nullable String cancelledBy,
-    @Nullable String cancelledAt) {
+    @Nullable String cancelledAt,
+    @Nullable String firstCompletedAt,
+    List<String> unconfirmedStores,
+    boolean nothingFound,
+    @Nullable String reopenedAt,
+    @Nullable String reopenedBy) {
 
   enum State {
     @JsonProperty("partial")
@@ -65,6 +73,7 @@ record ErasureView(
   /** {@code retired} says that the store is no longer waited for, which is no confirmation. */
   record Progress(
       long rowsRemoved,
+      boolean countExact,
       int attempts,
       @Nullable String lastError,
       @Nullable String retryAt,
@@ -118,7 +127,12 @@ record ErasureView(
         intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),
         List.of(),
         null,
-        null);
+        null,
+        Calls.time(erasure.getFirstCompletedAtMs()),
+        erasure.getUnconfirmedStoresList(),
+        erasure.getNothingFound(),
+        Calls.time(erasure.getReopenedAtMs()),
+        Strings.emptyToNull(erasure.getReopenedBy()));
   }
 
   private static ErasureView of(HeldRequest request, HoldBook book) {
@@ -141,12 +155,18 @@ record ErasureView(
             ? book.activeOn(request.getSubject()).stream().map(HoldView::of).toList()
             : List.of(),
         Strings.emptyToNull(request.getCancelledBy()),
-        Calls.time(request.getCancelledAtMs()));
+        Calls.time(request.getCancelledAtMs()),
+        null,
+        List.of(),
+        false,
+        null,
+        null);
   }
 
   private static Progress progress(StoreProgress store) {
     return new Progress(
         store.getRowsRemoved(),
+        store.getCountExact(),
         store.getAttempts(),
         Strings.emptyToNull(store.getLastError()),
         Calls.time(store.getRetryAtMs()),

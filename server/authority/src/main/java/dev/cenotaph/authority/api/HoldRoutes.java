@@ -2,6 +2,7 @@ package dev.cenotaph.authority.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
@@ -15,6 +16,7 @@ import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -26,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 final class HoldRoutes {
   private final Authority authority;
   private final Controls controls;
+  private final Previews previews;
 
   record Request(@Nullable String subject, @Nullable String reason, @Nullable String expiresAt) {}
 
   /** {@code confirmed} is false from a recovery until an operator confirms the holds. */
   record Counts(long holds, long heldRequests, boolean confirmed) {}
 
-  HoldRoutes(Authority authority) {
+  HoldRoutes(Authority authority, Previews previews) {
+    this.previews = previews;
     this.authority = authority;
     controls = authority.controls();
   }
@@ -65,7 +69,10 @@ final class HoldRoutes {
       boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();
       throw new Problem(409, e.getMessage()).with("reason", erased ? "erased" : "refused");
     }
-    Bodies.write(context.status(201).header("Location", "/v1/holds/" + number), find(number));
+    // A hold on a mistyped id leaves the real subject unprotected.
+    ObjectNode placed = Json.MAPPER.valueToTree(find(number));
+    placed.putPOJO("warnings", previews.warningsIfAbsent(hold.getSubject()));
+    Bodies.write(context.status(201).header("Location", "/v1/holds/" + number), placed);
   }
 
   private void lift(Context context) {

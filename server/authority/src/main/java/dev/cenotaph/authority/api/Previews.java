@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.v1.SubjectState;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts what erasing some subjects would remove, and points out what looks like a mistake. */
 final class Previews {
   private static final long COUNT_TIMEOUT_S = 5;
+  private static final long GLANCE_MS = 1000;
   private static final int SUBJECTS_PER_CALL = 1000;
   private static final int SUBJECTS_AT_ONCE = 32;
   private static final long LARGE_ROWS = 10_000;
@@ -44,7 +46,11 @@ final class Previews {
       List<String> warnings) {}
 
   /** A store's rows, or why it could not count them. */
-  record Count(@Nullable Long rows, @Nullable String error) {}
+  record Count(@Nullable Long rows, @Nullable String error) {
+    boolean some() {
+      return rows != null && rows > 0;
+    }
+  }
 
   Previews(Controls controls, RegisteredStores stores) {
     this.controls = controls;
@@ -57,6 +63,41 @@ final class Previews {
         context -> Bodies.write(context, preview(List.of(Calls.subject(context))).get(0)),
         Calls.READERS);
     routes.post("/v1/previews", this::batch, Calls.READERS);
+  }
+
+  /**
+   * Warns if no store shows a row of a subject. It ends at the first row, and waits only briefly
+   * for a store that is down.
+   */
+  List<String> warningsIfAbsent(String subject) {
+    List<CompletableFuture<Count>> asked =
+        stores.names().stream()
+            .map(store -> count(store, subject, Set.of()))
+            .map(count -> count.completeOnTimeout(LATE, GLANCE_MS, TimeUnit.MILLISECONDS))
+            .toList();
+    CompletableFuture<Boolean> found = new CompletableFuture<>();
+    CompletableFuture<?>[] looked =
+        asked.stream()
+            .map(count -> count.thenApply(known -> known.some() && found.complete(true)))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(found, CompletableFuture.allOf(looked)).join();
+    return found.isDone()
+        ? List.of()
+        : doubts(Lists.transform(asked, CompletableFuture::join), true);
+  }
+
+  /** A typo is no less likely while one store is down. */
+  private static List<String> doubts(Collection<Count> counts, boolean live) {
+    List<String> warnings = new ArrayList<>();
+    if (counts.stream().anyMatch(count -> count.rows == null)) {
+      warnings.add("uncounted");
+    }
+    if (live
+        && counts.stream().noneMatch(Count::some)
+        && counts.stream().anyMatch(count -> count.rows != null)) {
+      warnings.add("not_found");
+    }
+    return warnings;
   }
 
   private void batch(Context context) throws IOException {
@@ -99,12 +140,7 @@ final class Previews {
     SubjectState state = view.subject(subject);
     boolean held = !view.controls().holds().activeOn(subject).isEmpty();
     long rows = counts.values().stream().mapToLong(c -> c.rows == null ? 0 : c.rows).sum();
-    List<String> warnings = new ArrayList<>();
-    if (counts.values().stream().anyMatch(count -> count.rows == null)) {
-      warnings.add("uncounted");
-    } else if (rows == 0 && !state.getErased()) {
-      warnings.add("not_found");
-    }
+    List<String> warnings = doubts(counts.values(), !state.getErased());
     if (rows >= LARGE_ROWS) {
       warnings.add("large");
     }

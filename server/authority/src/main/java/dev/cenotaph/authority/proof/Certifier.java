@@ -25,6 +25,7 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
    *
    * @param unconfirmedStores stores that were retired without confirming, before or after the
    *     request, of whose data nothing is known
+   * @param nothingFound no store that confirmed held a row
    */
   record Statement(
       String cluster,
@@ -34,9 +35,11 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
       String requestedBy,
       @Nullable String requestedAt,
       @Nullable String acknowledgedAt,
+      @Nullable String firstCompletedAt,
       @Nullable String issuedAt,
       Map<String, StoreEvidence> stores,
       List<String> unconfirmedStores,
+      boolean nothingFound,
       RefusedWrites refusedWrites,
       @Nullable Reopened reopened,
       String backupsNote) {}
@@ -58,10 +61,8 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
       StoreProgress progress = erasure.getStoresMap().get(store.name());
       Aftermath aftermath = since.getOrDefault(store.name(), Aftermath.getDefaultInstance());
       if (progress == null) {
-        if (store.retired() != null && store.retired().position() < erasure.getId()) {
-          unconfirmed.add(store.name());
-        }
-        continue;
+        // The store was registered between the two reads.
+        throw partial(List.of(store.name()));
       }
       StoreEvidence evidence = StoreEvidence.of(store, progress, aftermath);
       stores.put(store.name(), evidence);
@@ -80,9 +81,11 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
         Calls.time(acknowledgedAtMs),
+        Calls.time(erasure.getFirstCompletedAtMs()),
         Calls.time(System.currentTimeMillis()),
         stores,
         unconfirmed,
+        erasure.getNothingFound() && since.values().stream().allMatch(s -> s.getLapsesCount() == 0),
         refusedWrites(erasure),
         reopening(erasure),
         BACKUPS_NOTE);
@@ -96,11 +99,10 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
         .look(log -> RefusedWrites.of(log, erasure.getSubject(), erasure.getGeneration()));
   }
 
-  private @Nullable Reopened reopening(Erasure erasure) {
-    return Calls.acts(trail.authority(), erasure.getSubject(), erasure.getId(), 1).stream()
-        .map(act -> new Reopened(Calls.time(act.atMs()), act.by()))
-        .findFirst()
-        .orElse(null);
+  private static @Nullable Reopened reopening(Erasure erasure) {
+    return erasure.getReopenedAtMs() == 0
+        ? null
+        : new Reopened(Calls.time(erasure.getReopenedAtMs()), erasure.getReopenedBy());
   }
 
   private static Problem partial(List<String> pending) {

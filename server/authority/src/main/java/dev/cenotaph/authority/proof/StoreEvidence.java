@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a certificate says of one store.
  *
+ * @param countExact false if {@code rowsRemoved} is only a lower bound
  * @param verified null unless the store has confirmed, and has not withdrawn that
  */
 record StoreEvidence(
     String status,
     long rowsRemoved,
+    boolean countExact,
     @Nullable Verified verified,
     @Nullable Retired retired,
     @Nullable String purgedAt,
@@ -60,6 +62,7 @@ record StoreEvidence(
     return new StoreEvidence(
         confirmed ? CONFIRMED : "retired_unconfirmed",
         progress.getRowsRemoved(),
+        progress.getCountExact() && since.getLapsesCount() == 0,
         confirmed
             ? new Verified(
                 Calls.time(since.getFirstVerifiedAtMs()),

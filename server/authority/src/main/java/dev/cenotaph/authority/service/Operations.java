@@ -153,7 +153,8 @@ final class Operations implements Authority {
           .thenCompose(now -> reopen(at(change, now.getGeneration()), by));
     }
     return access
-        .acknowledge(Change.newBuilder().setBy(by).setReopen(change).build())
+        .acknowledge(
+            Change.newBuilder().setBy(by).setReopen(change).setAwaitsLateStores(true).build())
         .thenApply(Outcome::getReopened);
   }
 

@@ -49,7 +49,7 @@ final class AlertLedger {
         return;
       }
       if (!raised.contains(position)
-          && records.report(member.number(), position).getFailedAttempts() >= FAILURES
+          && records.totals(member.number(), position).getFailedAttempts() >= FAILURES
           && !node.confirmed().contains(position)) {
         Alert.Builder alert =
             Alert.newBuilder()

@@ -3,10 +3,10 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.v1.Intent;
-import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,15 +38,11 @@ public final class Catalog {
 
   /** The positions that some node has yet to confirm. Every other erasure is complete. */
   public Positions unsettled() {
-    Positions all = Positions.range(1, end);
-    Positions settled = all;
-    for (Registration store : completion.registry().active().toList()) {
-      for (int shard = 0; shard < store.getShards(); shard++) {
-        settled =
-            settled.intersect(completion.nodes().get(store.getFirstNode() + shard).confirmed());
-      }
-    }
-    return all.minus(settled);
+    return unconfirmed().anywhere();
+  }
+
+  public Unconfirmed unconfirmed() {
+    return Unconfirmed.of(completion.registry(), completion.nodes(), end);
   }
 
   /** A subject's entries. */
@@ -99,12 +95,51 @@ public final class Catalog {
     return completion.isComplete(entry.id, entry.subject);
   }
 
-  public List<String> pendingStores(Entry entry) {
-    return isComplete(entry)
-        ? List.of()
-        : completion.duties(entry.id, entry.subject).stream()
-            .filter(Duty::pending)
-            .map(duty -> duty.store().getStore())
-            .toList();
+  /** How an erasure stands, without each store's progress or the date of its completion. */
+  public Erasure summary(Entry entry) {
+    return summary(entry, completion.duties(entry.id, entry.subject)).build();
+  }
+
+  Erasure describe(Entry entry) {
+    List<Duty> duties = completion.duties(entry.id, entry.subject);
+    Erasure.Builder erasure = summary(entry, duties);
+    duties.forEach(duty -> erasure.putStores(duty.name(), completion.progress(duty)));
+    long completedAtMs = completion.firstCompletedAtMs(duties);
+    // The stores' clocks may be behind the authority's.
+    return erasure
+        .setFirstCompletedAtMs(
+            completedAtMs == 0 ? 0 : Math.max(completedAtMs, entry.intent.getAtMs()))
+        .build();
+  }
+
+  /** A store that came late sweeps a subject's erasures together, and counts under any of them. */
+  private static boolean sweptTogether(Positions history, List<Duty> duties) {
+    return history.size() > 2
+        && duties.stream()
+            .anyMatch(
+                duty -> duty.store().getRegistered().getPosition() >= history.lowest(2).last());
+  }
+
+  private Erasure.Builder summary(Entry entry, List<Duty> duties) {
+    Positions history = of(entry.subject);
+    Erasure.Builder erasure =
+        Erasure.newBuilder()
+            .setId(entry.id)
+            .setSubject(entry.subject)
+            .setGeneration(entry.generation)
+            .setRequestedBy(entry.intent.getBy())
+            .setRequestedAtMs(entry.intent.getAtMs())
+            .addAllPendingStores(duties.stream().filter(Duty::pending).map(Duty::name).toList())
+            .addAllUnconfirmedStores(
+                duties.stream().filter(Duty::unconfirmed).map(Duty::name).toList())
+            .setNothingFound(!sweptTogether(history, duties) && completion.nothingFound(duties));
+    history.stream()
+        .filter(position -> position > entry.id)
+        .limit(1)
+        .mapToObj(completion.records()::intent)
+        .forEach(
+            reopening ->
+                erasure.setReopenedAtMs(reopening.getAtMs()).setReopenedBy(reopening.getBy()));
+    return erasure;
   }
 }

@@ -125,7 +125,7 @@ public final class FenceState {
           controls.holds().unconfirmed()
               ? conflict(HoldLedger.UNCONFIRMED)
               : new EraseJudge(log, records, controls.holds(), change, intent).finish(this::append);
-      case REOPEN -> reopen(change.getReopen(), intent);
+      case REOPEN -> reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->
           Outcome.newBuilder()
@@ -146,7 +146,7 @@ public final class FenceState {
     };
   }
 
-  private Outcome.Builder reopen(SubjectChange change, Intent intent) {
+  private Outcome.Builder reopen(SubjectChange change, boolean awaitsLateStores, Intent intent) {
     String subject = change.getSubject();
     long expected = change.getExpectedGeneration();
     EraseResult now = EraseJudge.present(log, subject);
@@ -154,12 +154,11 @@ public final class FenceState {
       return conflict("The subject is not erased");
     }
     if (now.getGeneration() == expected) {
+      Completion completion = new Completion(registry, nodes.states(), records);
+      List<Duty> duties = completion.duties(now.getErasureId(), subject);
       List<String> pending =
-          new Completion(registry, nodes.states(), records)
-              .duties(now.getErasureId(), subject).stream()
-                  .filter(Duty::pending)
-                  .map(duty -> duty.store().getStore())
-                  .toList();
+          (awaitsLateStores ? duties : completion.withoutLateStores(duties))
+              .stream().filter(Duty::pending).map(Duty::name).toList();
       if (!pending.isEmpty()) {
         return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
       }

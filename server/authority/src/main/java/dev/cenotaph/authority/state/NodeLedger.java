@@ -91,15 +91,22 @@ final class NodeLedger {
     if (receipt.getSequence() > node.sequence()) {
       // A claim about a position that does not exist yet must not count for a later erasure.
       Positions logged = Positions.range(1, log.position());
+      long countedFrom = countedFrom(receipt, node);
       receipt.getReportsList().stream()
           .filter(report -> logged.contains(report.getPosition()))
-          .forEach(report -> records.addReport(member.number(), report));
+          .forEach(
+              report ->
+                  records.addReport(
+                      member.number(),
+                      report,
+                      countedFrom != 0 && countedFrom <= report.getPosition()));
       Positions verified = Positions.from(receipt.getVerified()).intersect(logged);
       Positions fresh = verified.minus(node.progress());
       Verification.Builder verification =
           Verification.newBuilder()
               .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
               .setIncarnation(node.incarnation())
+              .setCountedFrom(countedFrom)
               .setRevision(revision);
       fresh.forEachRange(
           (first, last) ->
@@ -113,6 +120,13 @@ final class NodeLedger {
       nodes.set(member.number(), node);
     }
     return Standing.CURRENT;
+  }
+
+  /** A recovery may have lost the reports of every erasure that it has put in doubt. */
+  private static long countedFrom(Receipt receipt, NodeState node) {
+    return receipt.getCountedFrom() == 0
+        ? 0
+        : Math.max(receipt.getCountedFrom(), node.kept().doubted().last() + 1);
   }
 
   void recovered(Recover recover, Registry registry, long atMs) {

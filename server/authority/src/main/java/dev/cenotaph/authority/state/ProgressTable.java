@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Parser;
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.Io;
@@ -90,23 +91,30 @@ final class ProgressTable {
     return covering(VERIFICATION, node, position, Verification.parser());
   }
 
-  /** Adds a report to the node's totals for its position. */
-  void addReport(int node, SweepReport report) {
-    SweepReport total = report(node, report.getPosition());
-    table.put(
-        key(REPORT, node, report.getPosition()),
-        SweepReport.newBuilder()
-            .setRowsRemoved(total.getRowsRemoved() + report.getRowsRemoved())
-            .setFailedAttempts(total.getFailedAttempts() + report.getFailedAttempts())
-            .setLastError((report.getLastError().isEmpty() ? total : report).getLastError())
-            .setRetryAtMs(report.getRetryAtMs())
-            .build()
-            .toByteArray());
+  /**
+   * Takes a report into the node's totals for its position. A sweep that is repeated after a crash
+   * or a restore meets the same rows again, so the largest count stands and none is added.
+   *
+   * @param exact no row of this position has gone unreported so far
+   */
+  void addReport(int node, SweepReport report, boolean exact) {
+    SweepTotals.Builder totals = totals(node, report.getPosition()).toBuilder();
+    long held = Math.max(totals.getRowsHeld(), report.getRowsSwept() + report.getRowsLeft());
+    long removed = report.hasRowsLeft() ? held - report.getRowsLeft() : report.getRowsSwept();
+    totals
+        .setRowsRemoved(Math.max(removed, totals.getRowsRemoved() + report.getRowsRemoved()))
+        .setRowsHeld(held)
+        .setHeldExact(totals.getHeldExact() || (exact && report.hasRowsLeft()))
+        .setFailedAttempts(totals.getFailedAttempts() + report.getFailedAttempts())
+        .setRetryAtMs(report.getRetryAtMs());
+    if (!report.getLastError().isEmpty()) {
+      totals.setLastError(report.getLastError());
+    }
+    table.put(key(REPORT, node, report.getPosition()), totals.build().toByteArray());
   }
 
-  /** The totals of the node's reports for a position. */
-  SweepReport report(int node, long position) {
-    return get(REPORT, node, position, SweepReport.parser());
+  SweepTotals totals(int node, long position) {
+    return get(REPORT, node, position, SweepTotals.parser());
   }
 
   CustodyRecords custody() {

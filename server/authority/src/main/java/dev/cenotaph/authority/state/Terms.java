@@ -35,6 +35,10 @@ public record Terms(String ticket, long dueAtMs, long callId) {
 
   /** Whether a request that is still open is overdue, or soon will be. */
   public static boolean atRisk(long dueAtMs, long nowMs) {
-    return dueAtMs - nowMs <= AT_RISK_MS;
+    return atRiskFromMs(dueAtMs) <= nowMs;
+  }
+
+  static long atRiskFromMs(long dueAtMs) {
+    return dueAtMs - AT_RISK_MS;
   }
 }

@@ -2,7 +2,6 @@ package dev.cenotaph.authority.state;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
-import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.StoreStatus.Decision;
 import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
@@ -10,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Directives;
@@ -122,11 +122,10 @@ public final class View {
   }
 
   public Optional<Erasure> erasure(long id) {
+    Catalog catalog = catalog();
     return id < 1 || id > position()
         ? Optional.empty()
-        : Optional.of(act(id, log.get(id)))
-            .filter(act -> Generations.isTombstone(act.generation()))
-            .map(this::describe);
+        : catalog.entries(Positions.of(id)).stream().findFirst().map(catalog::describe);
   }
 
   /** Whether the erasure at a position, which is this subject's, waits for no store. */
@@ -264,23 +263,6 @@ public final class View {
   private static Act act(long position, Fence fence, Intent intent) {
     return new Act(
         position, fence.getSubject(), fence.getGeneration(), intent.getBy(), intent.getAtMs());
-  }
-
-  private Erasure describe(Act act) {
-    Erasure.Builder erasure =
-        Erasure.newBuilder()
-            .setId(act.position())
-            .setSubject(act.subject())
-            .setGeneration(act.generation())
-            .setRequestedBy(act.by())
-            .setRequestedAtMs(act.atMs());
-    for (Duty duty : completion.duties(act.position(), act.subject())) {
-      erasure.putStores(duty.store().getStore(), completion.progress(duty));
-      if (duty.pending()) {
-        erasure.addPendingStores(duty.store().getStore());
-      }
-    }
-    return erasure.build();
   }
 
   private StoreStatus status(Registration store) {

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.webhooks;
 
-import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.authority.state.HoldBook;
@@ -9,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.Webhook;
+import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import java.util.ArrayList;
@@ -162,13 +162,12 @@ final class Outbox {
   }
 
   private Message completed(Entry entry) {
-    Map<String, StoreProgress> stores = view.erasure(entry.id()).orElseThrow().getStoresMap();
+    Erasure erasure = view.erasure(entry.id()).orElseThrow();
     Map<String, Object> data = data(entry);
-    data.put(
-        "unconfirmed_stores",
-        new TreeSet<>(Maps.filterValues(stores, store -> store.getVerifiedAtMs() == 0).keySet()));
+    data.put("unconfirmed_stores", new TreeSet<>(erasure.getUnconfirmedStoresList()));
+    data.put("nothing_found", erasure.getNothingFound());
     long atMs =
-        stores.values().stream()
+        erasure.getStoresMap().values().stream()
             .mapToLong(StoreProgress::getVerifiedAtMs)
             .reduce(entry.intent().getAtMs(), Math::max);
     return new Message(

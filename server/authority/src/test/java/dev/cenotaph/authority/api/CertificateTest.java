@@ -76,6 +76,25 @@ class CertificateTest extends ApiTest {
   }
 
   @Test
+  void aLateStoreWithdrawsTheCertificateUntilItHasCountedAndIsThenOnIt() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(1);
+    JsonNode completedAt = certificate(FIRST).get("first_completed_at");
+    api.authority.operations().register("crm", 1, "olga").join();
+
+    assertThat(api.get(FIRST).status()).isEqualTo(409);
+    assertThat(api.post("/v1/subjects/ann/reopen", "").status()).isEqualTo(409);
+    assertThat(api.items("/v1/erasures?state=partial&ids=1-9")).hasSize(1);
+    assertThat(api.items("/v1/erasures?state=complete")).isEmpty();
+    assertThat(api.get("/v1/erasures/counts").json().get("partial").asInt()).isEqualTo(1);
+
+    api.confirm("crm", 1);
+    assertThat(certificate(FIRST).at("/stores/crm/status").asText()).isEqualTo("confirmed");
+    assertThat(certificate(FIRST).get("first_completed_at")).isEqualTo(completedAt);
+    assertThat(completedAt.isTextual()).isTrue();
+  }
+
+  @Test
   void aFreshCopyCountsItsOwnRefusalsAndNamesAReopening() throws Exception {
     api.post("/v1/erasures", "{'subject': 'ann'}");
     confirmAll(1);

@@ -87,6 +87,23 @@ class ErasureRoutesTest extends ApiTest {
   }
 
   @Test
+  void anIdThatNoStoreHoldsIsWarnedOfEvenWhileOneStoreIsDown() throws Exception {
+    assertThat(holdWarnings("typo")).isEqualTo("[\"not_found\"]");
+    api.storeServers.get("documents").shutdownNow().awaitTermination();
+    String both = "[\"uncounted\",\"not_found\"]";
+    assertThat(api.get("/v1/subjects/tpyo/preview").json().get("warnings")).hasToString(both);
+    assertThat(holdWarnings("tpyo")).isEqualTo(both);
+
+    api.stores.get("ledger").put("ann", "k", new byte[1]);
+    assertThat(holdWarnings("ann")).isEqualTo("[]");
+  }
+
+  private String holdWarnings(String subject) throws Exception {
+    String body = "{'subject': '%s', 'reason': 'Case 1'}".formatted(subject);
+    return api.post("/v1/holds", body).json().get("warnings").toString();
+  }
+
+  @Test
   void eachRoleIsHeldToItsCalls() throws Exception {
     for (String path : List.of("erasures", "stores", "audit", "subjects/a/preview")) {
       assertThat(api.call(Role.AUDITOR, "GET", "/v1/" + path, "").status()).isEqualTo(200);

@@ -101,7 +101,7 @@ class CompletionTest extends AuthorityFixture {
   }
 
   @Test
-  void aNewStoreIsPendingForOpenErasuresAndLeavesCompleteOnesAlone() {
+  void aNewStoreIsPendingForEveryErasure() {
     long open = erase("a");
     long done = erase("b");
     complete(done, "b");
@@ -109,10 +109,9 @@ class CompletionTest extends AuthorityFixture {
     complete(open, "a");
     answer(authority.register("mail", 1, "ann"));
 
-    assertThat(erasure(done).getStoresMap()).containsOnlyKeys("ledger", "search");
+    assertThat(erasure(done).getPendingStoresList()).containsExactly("crm", "mail");
     assertThat(erasure(open).getPendingStoresList()).containsExactly("crm", "mail");
-    assertThat(answer(authority.awaitComplete(List.of(open, done), Duration.ZERO)))
-        .containsExactly(done);
+    assertThat(answer(authority.awaitComplete(List.of(open, done), Duration.ZERO))).isEmpty();
     assertThat(start("crm-0", 1, 0).getRegisteredAt()).isEqualTo(2);
     assertThat(erasure(erase("c")).getPendingStoresList()).hasSize(4);
   }
@@ -131,7 +130,7 @@ class CompletionTest extends AuthorityFixture {
         .extracting("by", "atMs", "position")
         .containsExactly("bob", 1000L, 1L);
     assertThat(search.retired().revision()).isGreaterThan(search.registered().revision());
-    assertThat(erasure(erase("b")).getStoresMap()).containsOnlyKeys("ledger");
+    assertThat(erasure(erase("b")).getUnconfirmedStoresList()).containsExactly("search");
     assertThatThrownBy(() -> answer(authority.register("search", 1, "bob")))
         .hasCauseInstanceOf(ConflictException.class);
   }

@@ -89,6 +89,14 @@ record ErasureRules(Setting setting, Timeline timeline) {
     if (standing.lapses() > 0) {
       setting.report(Violation.ERASURE_LAPSED, standing.store(), standing);
     }
+    long completeThrough = timeline.completeThrough(NEVER);
+    if (standing.verifiedAtMs() == 0
+        && standing.lapses() == 0
+        && timeline.tombstones().stream()
+            .anyMatch(
+                t -> t.erasureId == standing.erasureId() && t.generation <= completeThrough)) {
+      setting.report(Violation.PENDING_STORE_NOT_NAMED, standing.store(), standing);
+    }
     long verifiedAtMs = standing.verifiedAtMs() == 0 ? NEVER : standing.verifiedAtMs();
     if (standing.purgedAtMs() != 0 && standing.purgedAtMs() < verifiedAtMs) {
       setting.report(Violation.PURGED_BEFORE_VERIFIED, standing.store(), standing);

@@ -162,6 +162,12 @@ class CheckerTest {
   }
 
   @Test
+  void aCompleteErasureLeavesOutNoStore() throws IOException {
+    Standing unverified = new Standing(ANN, LOG, 1, 0, 0, 0);
+    breaks(Violation.PENDING_STORE_NOT_NAMED, ERASE, INTENT, COMPLETE, unverified);
+  }
+
+  @Test
   void aPurgeFollowsTheVerification() throws IOException {
     passes(ERASE, INTENT, new Standing(ANN, LOG, 1, 50, 50, 0));
     breaks(Violation.PURGED_BEFORE_VERIFIED, ERASE, INTENT, new Standing(ANN, LOG, 1, 50, 49, 0));

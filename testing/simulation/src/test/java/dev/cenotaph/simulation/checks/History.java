@@ -28,7 +28,7 @@ public final class History {
   private final Map<String, Long> told = new HashMap<>();
   private final Map<String, Long> askedToErase = new HashMap<>();
   private final Map<String, Long> askedToReopen = new HashMap<>();
-  private final Map<Tombstone, Long> firstAskedAt = new HashMap<>();
+  private final Map<Tombstone, Long> firstAskedToReopenAt = new HashMap<>();
   private final NavigableMap<Long, Tombstone> erasures = new TreeMap<>();
   private final ListMultimap<String, Completion> completions = ArrayListMultimap.create();
   private final Map<String, Long> registeredAt = new TreeMap<>();
@@ -64,12 +64,16 @@ public final class History {
   /** An expected generation of 0 accepts any. */
   public void askedToErase(String subject, long expected) {
     askedToErase.merge(subject, expected == 0 ? ANY : expected, Math::max);
-    firstAskedAt.putIfAbsent(
-        new Tombstone(subject, expected == 0 ? ANY : expected + 1), world.now());
   }
 
   public void askedToReopen(String subject, long expected) {
     askedToReopen.merge(subject, expected, Math::max);
+    firstAskedToReopenAt.putIfAbsent(new Tombstone(subject, expected), world.now());
+  }
+
+  /** A repeated request is answered as the first was, so it proves no more than that one. */
+  public void toldReopened(Tombstone tombstone) {
+    toldComplete(tombstone, firstAskedToReopenAt.get(tombstone));
   }
 
   public void askedToRetire(String store) {
@@ -111,27 +115,30 @@ public final class History {
         tombstone);
   }
 
-  public void toldComplete(Tombstone tombstone) {
+  /** {@code askedAt} is when the question that this answers was sent. */
+  public void toldComplete(Tombstone tombstone, long askedAt) {
     completions.put(tombstone.subject, new Completion(tombstone.generation, world.now()));
-    obliged(tombstone).forEach(store -> toldConfirmed(store, tombstone));
+    obliged(askedAt).forEach(store -> toldConfirmed(store, tombstone));
   }
 
-  public void toldStatus(Erasure erasure) {
+  public void toldStatus(Erasure erasure, long askedAt) {
     Tombstone tombstone = new Tombstone(erasure.getSubject(), erasure.getGeneration());
     toldErasure(erasure.getId(), tombstone);
     Map<String, StoreProgress> stores = erasure.getStoresMap();
-    boolean right = stores.keySet().containsAll(obliged(tombstone));
+    boolean right = stores.keySet().containsAll(registeredBy(askedAt));
     for (Map.Entry<String, StoreProgress> store : stores.entrySet()) {
       boolean verified = store.getValue().getVerifiedAtMs() > 0;
       boolean excused = store.getValue().getRetired() && retiring(store.getKey());
       right &= erasure.getPendingStoresList().contains(store.getKey()) != (verified || excused);
+      right &=
+          erasure.getUnconfirmedStoresList().contains(store.getKey()) == (excused && !verified);
       if (verified) {
         toldConfirmed(store.getKey(), tombstone);
       }
     }
     world.require(right, Promise.PARTIAL_NAMES_THE_PENDING, "%s", erasure);
     if (erasure.getPendingStoresCount() == 0) {
-      toldComplete(tombstone);
+      toldComplete(tombstone, askedAt);
     }
   }
 
@@ -155,14 +162,12 @@ public final class History {
     confirmations++;
   }
 
-  /** The stores known to be registered before any request that could have made the tombstone. */
-  private List<String> obliged(Tombstone tombstone) {
-    long askedAt =
-        Math.min(
-            firstAskedAt.getOrDefault(tombstone, Long.MAX_VALUE),
-            firstAskedAt.getOrDefault(new Tombstone(tombstone.subject, ANY), Long.MAX_VALUE));
-    return registeredAt.keySet().stream()
-        .filter(store -> registeredAt.get(store) <= askedAt && !retiring(store))
-        .toList();
+  /** The stores that a completion speaks for, even if they came long after the erasure. */
+  private List<String> obliged(long askedAt) {
+    return registeredBy(askedAt).stream().filter(store -> !retiring(store)).toList();
+  }
+
+  private List<String> registeredBy(long time) {
+    return registeredAt.keySet().stream().filter(store -> registeredAt.get(store) <= time).toList();
   }
 }

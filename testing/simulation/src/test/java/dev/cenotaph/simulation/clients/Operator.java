@@ -75,7 +75,7 @@ public final class Operator {
         state -> {
           world.note("reopening acknowledged", subject, state.getGeneration());
           history.toldGeneration(subject, state.getGeneration(), expected);
-          history.toldComplete(new Tombstone(subject, expected));
+          history.toldReopened(new Tombstone(subject, expected));
           acknowledged.run();
         });
   }
@@ -97,6 +97,7 @@ public final class Operator {
 
   public void status(long id, Consumer<Erasure> found) {
     boolean known = history.erasures().containsKey(id);
+    long askedAt = world.now();
     Consumer<Erasure> judge = watch.asking();
     ask(
         authority -> authority.erasure(id),
@@ -106,7 +107,7 @@ public final class Operator {
               Promise.TOMBSTONE_IS_NEVER_FORGOTTEN,
               "Erasure %d is gone",
               id);
-          answer.ifPresent(history::toldStatus);
+          answer.ifPresent(erasure -> history.toldStatus(erasure, askedAt));
           answer.ifPresent(judge);
           answer.ifPresent(found);
         });
@@ -114,12 +115,13 @@ public final class Operator {
 
   /** Only for ids that are in the history. Hands on those that are complete. */
   public void awaitComplete(List<Long> ids, Duration wait, Consumer<List<Long>> answered) {
+    long askedAt = world.now();
     ask(
         authority -> authority.awaitComplete(ids, wait),
         complete -> {
           for (long id : complete) {
             world.note("erasure reported complete", id);
-            history.toldComplete(history.erasures().get(id));
+            history.toldComplete(history.erasures().get(id), askedAt);
           }
           answered.accept(complete);
         });

@@ -32,7 +32,10 @@ public final class ErasuresCommand extends ListCommand {
           "ticket",
           "requested_by",
           "requested_at",
-          "due_at");
+          "due_at",
+          "unconfirmed_stores",
+          "nothing_found",
+          "reopened_at");
 
   @Option(
       names = "--state",
@@ -107,6 +110,8 @@ public final class ErasuresCommand extends ListCommand {
           "due_at",
           "at_risk",
           "pending_stores",
+          "unconfirmed_stores",
+          "nothing_found",
           "hold_reasons");
     }
   }

@@ -56,6 +56,13 @@ public final class HoldCommands {
                   hold.path("id").asText(),
                   subject,
                   hold.path("expires_at").asText("it is lifted")));
+      if (!hold.path("warnings").isEmpty()) {
+        remarks()
+            .printf(
+                "Warning: no store that answered has a row of %s. If the id is mistyped, the"
+                    + " person is NOT protected.%n",
+                subject);
+      }
     }
   }
 

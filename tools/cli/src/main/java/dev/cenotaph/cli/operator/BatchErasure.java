@@ -5,9 +5,9 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.HeldException;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.EraseResult;
-import dev.cenotaph.protocol.v1.Erasure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -16,19 +16,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Erases a batch, waits for the stores, and finds out how each subject stands. */
 final class BatchErasure {
-  private static final int LOOK_UPS_AT_ONCE = 256;
+  private static final int LOOK_UPS_PER_CALL = 1000;
+
+  /** Keeps the request line well under the server's limit. */
+  private static final int RANGES_PER_CALL = 150;
+
+  private static final Duration LINGER = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final AuthorityClient authority;
@@ -71,9 +74,7 @@ final class BatchErasure {
 
   /** Waits for every erasure that has started, without end if there is no timeout. */
   void await(@Nullable Integer timeoutS) throws InterruptedException, ExecutionException {
-    CompletableFuture<?> all =
-        CompletableFuture.allOf(
-            started().map(authority::awaitComplete).toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<?> all = completion();
     if (timeoutS != null) {
       all.completeOnTimeout(null, timeoutS, TimeUnit.SECONDS);
     }
@@ -86,39 +87,44 @@ final class BatchErasure {
     }
   }
 
-  void report(HttpApi api, Consumer<Verdict> verdicts) throws IOException {
-    Map<Long, List<String>> pending =
-        answers.size() <= LOOK_UPS_AT_ONCE ? pendingByLookUp() : pendingByListing(api);
-    for (int i = 0; i < answers.size(); i++) {
-      String subject = subjects.get(i);
-      EraseResult answer = answers.get(i);
-      List<String> stores = pending.getOrDefault(answer.getErasureId(), List.of());
-      verdicts.accept(Verdict.of(subject, answer, stores, batch.linesOf(subject)));
+  /** Gives healthy stores a moment, so that a mistyped id shows even when nobody waits. */
+  void linger() throws InterruptedException, ExecutionException {
+    if (answers.size() <= Limits.SUBJECTS_PER_CALL) {
+      completion().completeOnTimeout(null, LINGER.toMillis(), TimeUnit.MILLISECONDS).get();
     }
   }
 
-  private Map<Long, List<String>> pendingByLookUp() {
-    List<CompletableFuture<Erasure>> asked = started().map(authority::erasure).toList();
-    return asked.stream()
-        .map(CompletableFuture::join)
-        .collect(Collectors.toMap(Erasure::getId, Erasure::getPendingStoresList));
+  void report(HttpApi api, Consumer<Verdict> verdicts) throws IOException {
+    int line = 0;
+    for (List<EraseResult> part : Lists.partition(answers, LOOK_UPS_PER_CALL)) {
+      Map<Long, JsonNode> erasures = lookUp(api, part);
+      for (EraseResult answer : part) {
+        String subject = subjects.get(line++);
+        verdicts.accept(
+            Verdict.of(
+                subject, answer, erasures.get(answer.getErasureId()), batch.linesOf(subject)));
+      }
+    }
   }
 
-  /** One call covers a thousand, and an acknowledged erasure that is not listed is complete. */
-  private Map<Long, List<String>> pendingByListing(HttpApi api) throws IOException {
-    Set<Long> ours = started().collect(Collectors.toSet());
-    Map<Long, List<String>> pending = new HashMap<>();
-    api.list(
-        "/v1/erasures?state=partial",
-        Long.MAX_VALUE,
-        item -> {
-          long id = item.path("id").asLong();
-          if (ours.contains(id)) {
-            pending.put(
-                id, item.path("pending_stores").valueStream().map(JsonNode::asText).toList());
-          }
-        });
-    return pending;
+  private static Map<Long, JsonNode> lookUp(HttpApi api, List<EraseResult> part)
+      throws IOException {
+    List<String> ranges = new ArrayList<>();
+    Positions.of(part.stream().mapToLong(EraseResult::getErasureId).filter(id -> id != 0).toArray())
+        .forEachRange((first, last) -> ranges.add(first + "-" + last));
+    Map<Long, JsonNode> erasures = new HashMap<>();
+    for (List<String> some : Lists.partition(ranges, RANGES_PER_CALL)) {
+      api.list(
+          "/v1/erasures?limit=" + LOOK_UPS_PER_CALL + "&ids=" + String.join(",", some),
+          Long.MAX_VALUE,
+          item -> erasures.put(item.path("id").asLong(), item));
+    }
+    return erasures;
+  }
+
+  private CompletableFuture<?> completion() {
+    return CompletableFuture.allOf(
+        started().map(authority::awaitComplete).toArray(CompletableFuture<?>[]::new));
   }
 
   /** The ids of the erasures, which held and reopened subjects do not have. */

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -117,6 +118,8 @@ public final class EraseCommand extends ClusterCommand {
       erasure.send(ticket, dueAt, file != null && !includeReopened);
       if (waits()) {
         erasure.await(timeoutS);
+      } else {
+        erasure.linger();
       }
       conclude(erasure, new SafeCsv(out, Verdict.COLUMNS));
     }
@@ -181,10 +184,12 @@ public final class EraseCommand extends ClusterCommand {
 
   private void conclude(BatchErasure erasure, SafeCsv csv) throws IOException {
     Multiset<String> states = HashMultiset.create();
+    AtomicInteger foundNowhere = new AtomicInteger();
     erasure.report(
         httpApi(),
         verdict -> {
           states.add(verdict.state());
+          foundNowhere.addAndGet(verdict.nothingFound() ? 1 : 0);
           print(verdict, verdict.describe());
           if (report != null) {
             Io.run(() -> verdict.writeTo(csv));
@@ -194,6 +199,11 @@ public final class EraseCommand extends ClusterCommand {
     int partial = states.count("partial");
     String tally =
         "%,d complete, %,d partial, %,d held.".formatted(states.count("complete"), partial, held);
+    if (foundNowhere.get() > 0) {
+      tally +=
+          " %,d had no row in any store that was checked; look for a typo."
+              .formatted(foundNowhere.get());
+    }
     int reopened = states.count("reopened");
     if (reopened > 0) {
       throw new Failure(
@@ -207,7 +217,7 @@ public final class EraseCommand extends ClusterCommand {
     if (waits() && partial > 0) {
       throw new Failure(Failure.Kind.PARTIAL, tally + " The cluster keeps retrying.");
     }
-    if (states.size() > 1) {
+    if (states.size() > 1 || (json && foundNowhere.get() > 0)) {
       progress().println(tally);
     }
   }

@@ -26,10 +26,13 @@ final class ErasureText {
     if (!erasure.hasNonNull("generation")) {
       return notErased(erasure);
     }
-    List<String> pending =
-        erasure.path("pending_stores").valueStream().map(JsonNode::asText).toList();
+    List<String> pending = names(erasure.path("pending_stores"));
     List<String> lines = new ArrayList<>();
     lines.add(headline(erasure.path("id").asText(), erasure.path("subject").asText(), pending));
+    cautions(erasure).forEach(caution -> lines.add("  " + caution));
+    if (!pending.isEmpty() && erasure.hasNonNull("first_completed_at")) {
+      lines.add("  It was first complete at " + erasure.get("first_completed_at").asText() + ".");
+    }
     lines.add(ROW.formatted("STORE", "ROWS REMOVED", "ATTEMPTS", "PURGED", "VERIFIED EMPTY"));
     erasure
         .path("stores")
@@ -38,11 +41,45 @@ final class ErasureText {
                 lines.add(
                     ROW.formatted(
                         store,
-                        progress.path("rows_removed").asLong(),
+                        rowsRemoved(progress),
                         progress.path("attempts").asLong(),
                         progress.path("purged_at").asText("not yet"),
                         verified(progress) + lapses(progress))));
     return String.join("\n", lines);
+  }
+
+  /** What keeps an erasure from meaning that the person is gone. */
+  static List<String> cautions(boolean nothingFound, List<String> unconfirmed) {
+    List<String> cautions = new ArrayList<>();
+    if (nothingFound) {
+      cautions.add("No store that was checked held a row of it. Check the id for a typo.");
+    }
+    if (!unconfirmed.isEmpty()) {
+      cautions.add("NOT checked, because retired: " + String.join(", ", unconfirmed) + ".");
+    }
+    return cautions;
+  }
+
+  private static List<String> cautions(JsonNode erasure) {
+    List<String> cautions =
+        cautions(
+            erasure.path("nothing_found").asBoolean(), names(erasure.path("unconfirmed_stores")));
+    if (erasure.hasNonNull("reopened_at")) {
+      cautions.add(
+          "The subject was reopened at %s. Rows written since then are not covered."
+              .formatted(erasure.get("reopened_at").asText()));
+    }
+    return cautions;
+  }
+
+  static List<String> names(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  private static String rowsRemoved(JsonNode progress) {
+    boolean lowerBound =
+        progress.hasNonNull("verified_at") && !progress.path("count_exact").asBoolean();
+    return (lowerBound ? "at least " : "") + progress.path("rows_removed").asLong();
   }
 
   private static String lapses(JsonNode progress) {

@@ -1,5 +1,9 @@
 package dev.cenotaph.cli.operator;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.intake.SafeCsv;
@@ -13,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result {@code new}, {@code already_erased}, {@code held} or {@code reopened}
  * @param lines those of the file that name it
+ * @param unconfirmedStores retired without confirming, and so never checked
+ * @param nothingFound no store that was checked held a row
  */
 record Verdict(
     String id,
@@ -21,20 +27,41 @@ record Verdict(
     String state,
     List<String> pendingStores,
     String result,
-    List<Integer> lines) {
+    List<Integer> lines,
+    List<String> unconfirmedStores,
+    boolean nothingFound) {
 
   static final List<String> COLUMNS =
-      List.of("line", "subject", "result", "erasure_id", "state", "pending_stores");
+      List.of(
+          "line",
+          "subject",
+          "result",
+          "erasure_id",
+          "state",
+          "pending_stores",
+          "unconfirmed_stores",
+          "nothing_found");
 
-  static Verdict of(String subject, EraseResult answer, List<String> pending, List<Integer> lines) {
+  /** {@code erasure} is the list's item, and null if the answer names no erasure. */
+  static Verdict of(
+      String subject, EraseResult answer, @Nullable JsonNode erasure, List<Integer> lines) {
     if (answer.getHeldRequest() != 0) {
       String id = HoldBook.requestId(answer.getHeldRequest());
-      return new Verdict(id, subject, null, "held", List.of(), "held", lines);
+      return new Verdict(id, subject, null, "held", List.of(), "held", lines, List.of(), false);
     }
     if (answer.getErasureId() == 0) {
       return new Verdict(
-          "", subject, answer.getGeneration(), "reopened", List.of(), "reopened", lines);
+          "",
+          subject,
+          answer.getGeneration(),
+          "reopened",
+          List.of(),
+          "reopened",
+          lines,
+          List.of(),
+          false);
     }
+    List<String> pending = ErasureText.names(requireNonNull(erasure).path("pending_stores"));
     return new Verdict(
         Long.toString(answer.getErasureId()),
         subject,
@@ -42,7 +69,9 @@ record Verdict(
         pending.isEmpty() ? "complete" : "partial",
         pending,
         answer.getCreated() ? "new" : "already_erased",
-        lines);
+        lines,
+        ErasureText.names(erasure.path("unconfirmed_stores")),
+        erasure.path("nothing_found").asBoolean());
   }
 
   String describe() {
@@ -57,7 +86,9 @@ record Verdict(
       return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
           .formatted(where, id, subject);
     }
-    return where + ErasureText.headline(id, subject, pendingStores);
+    return ErasureText.cautions(nothingFound, unconfirmedStores).stream()
+        .map(caution -> " " + caution)
+        .collect(joining("", where + ErasureText.headline(id, subject, pendingStores), ""));
   }
 
   /** Writes a row for each line that names the subject. */
@@ -65,7 +96,16 @@ record Verdict(
     String pending = String.join(" ", pendingStores);
     for (int i = 0; i < Math.max(1, lines.size()); i++) {
       String line = lines.isEmpty() ? "" : lines.get(i).toString();
-      csv.row(List.of(line, subject, i == 0 ? result : "repeat", id, state, pending));
+      csv.row(
+          List.of(
+              line,
+              subject,
+              i == 0 ? result : "repeat",
+              id,
+              state,
+              pending,
+              String.join(" ", unconfirmedStores),
+              Boolean.toString(nothingFound)));
     }
   }
 }
