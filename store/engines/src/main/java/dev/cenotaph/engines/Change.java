@@ -14,6 +14,6 @@ public sealed interface Change {
   record Delete(long offset, String subject, long generation, String key)
       implements Change, Claim {}
 
-  /** Removes a finished job from a queue, if it is still there. */
+  /** Removes a finished job, given by its offset, from a queue, if it is still there. */
   record Ack(long offset, long jobId) implements Change {}
 }

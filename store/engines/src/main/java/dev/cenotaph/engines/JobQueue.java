@@ -4,6 +4,7 @@ import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** An engine whose rows are jobs: waiting, taken or dead. Each is delivered at least once. */
 public interface JobQueue extends RowEngine {
@@ -13,6 +14,12 @@ public interface JobQueue extends RowEngine {
    * engine loop, so that a redelivery cannot cross a sweep.
    */
   List<StoredRow> take(int max, Duration visibility, ReadFilter filter) throws IOException;
+
+  /**
+   * From now on, a job that has been handed out is given and listed with its id in place of its
+   * offset. One that has not keeps its offset, so no listing shows an id that no worker has.
+   */
+  void nameJobs(LongUnaryOperator idOfOffset);
 
   Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException;
 }

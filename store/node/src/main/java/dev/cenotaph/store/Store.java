@@ -46,8 +46,12 @@ public interface Store {
    */
   CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait);
 
-  /** Finishes jobs durably. An id that is no longer in the queue is not an error. */
-  CompletableFuture<Void> ack(List<Long> jobIds);
+  /**
+   * Finishes jobs durably. A job that is no longer in the queue is not an error.
+   *
+   * @return the ids that this shard never handed out, which finish nothing
+   */
+  CompletableFuture<List<Long>> ack(List<Long> jobIds);
 
   /** Takes a backup while the node serves. */
   CompletableFuture<BackupInfo> backup();
@@ -59,10 +63,15 @@ public interface Store {
   CompletableFuture<List<BackupInfo>> scrub();
 
   /**
-   * Lets a primary whose log is lost serve again from what it still has. Fails with {@link
-   * IllegalStateException} if the node is not waiting for that decision.
+   * Lets a primary whose log is lost serve again from the best surviving copy, or a replica give up
+   * the rows that keep it from following. Fails with {@link IllegalStateException}, having changed
+   * nothing, if the node is not waiting for that decision or a better copy may exist.
    */
-  CompletableFuture<Void> acceptLoss();
+  CompletableFuture<RepairReport> acceptLoss(RepairOptions options);
+
+  default CompletableFuture<Void> acceptLoss() {
+    return acceptLoss(RepairOptions.NONE).thenAccept(report -> {});
+  }
 
   StoreStatus status();
 }

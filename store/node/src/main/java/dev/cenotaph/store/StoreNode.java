@@ -5,6 +5,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -13,6 +14,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.Duty;
 import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
@@ -53,6 +55,7 @@ public final class StoreNode implements Store, Closeable {
       NodeConfig config, Tuning tuning, Fencing.Starter fencing, LongConsumer logSyncNanos)
       throws IOException {
     Layout layout = Layout.of(config);
+    FolderOwner.claim(layout, Identity.of(config));
     var counts = new Replayer.Counts(new AtomicLong(), new AtomicLong());
     parts =
         new Parts(
@@ -120,7 +123,7 @@ public final class StoreNode implements Store, Closeable {
   }
 
   @Override
-  public CompletableFuture<Void> ack(List<Long> jobIds) {
+  public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
     return spec.kind() == StoreKind.QUEUE ? duty.ack(jobIds) : noQueue();
   }
 
@@ -156,8 +159,8 @@ public final class StoreNode implements Store, Closeable {
   }
 
   @Override
-  public CompletableFuture<Void> acceptLoss() {
-    return CompletableFuture.runAsync(duty::acceptLoss, upkeep);
+  public CompletableFuture<RepairReport> acceptLoss(RepairOptions options) {
+    return CompletableFuture.supplyAsync(() -> Io.call(() -> duty.acceptLoss(options)), upkeep);
   }
 
   @Override

@@ -23,6 +23,8 @@ public record StoreStatus(
     long replicaLagMs,
     long replayedRecords,
     long replayRefusedRecords) {
+  public static final String AWAITING_AUTHORITY = "It is waiting for the authority";
+
   /** The one reason for not serving that may be no fault of the node's. */
   public static final String CUT_OFF = "It cannot reach a majority of the authority";
 }

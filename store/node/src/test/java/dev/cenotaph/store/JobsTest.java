@@ -57,7 +57,7 @@ class JobsTest {
   void anAckOutlivesTheDataFolderAndCannotNameAJobYetToCome() throws Exception {
     node.put("ann", 0, 2);
     StoredRow first = node.store().take(1, LONG, Duration.ZERO).get().get(0);
-    node.store().ack(List.of(first.offset(), 4L)).get();
+    assertThat(node.store().ack(List.of(first.offset(), 4L)).get()).containsExactly(4L);
     node.put("bob", 0, 1);
     node.put("ann", 2, 3);
     node.close();

@@ -190,6 +190,7 @@ class PurgeTest {
   @Test
   void deletesTheRemainsOfALostLogOnlyOnceTheLossIsAccepted() throws Exception {
     try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.replicas = List.of();
       node.serve(NO_TRIMMING);
       interleave(node, 0, 5);
       node.close();
@@ -199,7 +200,7 @@ class PurgeTest {
       node.awaitLoss();
       assertThatThrownBy(() -> node.purgeSwept(Throttle.NONE)).isInstanceOf(IOException.class);
 
-      node.store().acceptLoss().get();
+      node.store().acceptLoss(RepairOptions.NONE).get();
       node.awaitServing();
       node.purge(Throttle.NONE);
 

@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class RecoveryTest {
   @BeforeEach
   void create() {
     node = new TestNode(dir, StoreKind.KEY_VALUE);
+    node.replicas = List.of();
   }
 
   @AfterEach
@@ -142,7 +144,7 @@ class RecoveryTest {
     Files.move(dir.resolve("kept"), node.layout().writes());
     node.serve(NO_TRIMMING);
     assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
-    assertThatThrownBy(() -> node.store().acceptLoss().get())
+    assertThatThrownBy(() -> node.store().acceptLoss(RepairOptions.NONE).get())
         .hasCauseInstanceOf(IllegalStateException.class);
   }
 
@@ -159,7 +161,7 @@ class RecoveryTest {
 
     node.start(NO_TRIMMING);
     assertThat(node.awaitLoss()).contains("holds records that the log does not");
-    node.store().acceptLoss().get();
+    node.store().acceptLoss(RepairOptions.NONE).get();
     node.awaitServing();
     node.put("ann", 10, 12);
     node.close();
@@ -172,7 +174,7 @@ class RecoveryTest {
   @Test
   void acceptingADamagedLogKeepsAllThatCameBeforeTheDamage() throws Exception {
     meetDamageAtRow41();
-    node.store().acceptLoss().get();
+    node.store().acceptLoss(RepairOptions.NONE).get();
     node.awaitServing();
     assertThat(node.keysOf("ann")).isEqualTo(keys(0, 41));
   }
@@ -207,6 +209,7 @@ class RecoveryTest {
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
   void aNodeThatHasLostEveryFolderDoesNotPassForNew(StoreKind kind) throws Exception {
     node = new TestNode(dir, kind);
+    node.replicas = List.of();
     node.serve(NO_TRIMMING);
     node.put("ann", 0, 5);
     node.close();
@@ -217,7 +220,7 @@ class RecoveryTest {
       node.start(NO_TRIMMING);
       assertThat(node.awaitLoss()).contains("has run before");
     }
-    node.store().acceptLoss().get();
+    node.store().acceptLoss(RepairOptions.NONE).get();
     node.awaitServing();
     node.put("ann", 5, 7);
     assertThat(node.keysOf("ann")).isEqualTo(keys(5, 7));

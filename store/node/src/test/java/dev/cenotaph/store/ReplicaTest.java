@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
@@ -130,18 +131,22 @@ class ReplicaTest {
     startBoth(StoreKind.KEY_VALUE);
     primary.close();
     copy(dir.resolve("main-0"), dir.resolve("old"));
+    var recorded = primary.record.log;
     primary.serve(NO_TRIMMING);
     primary.put("ann", 10, 15);
     replica.awaitCaughtUpWith(primary);
     replica.close();
     primary.close();
     copy(dir.resolve("old"), dir.resolve("main-0"));
+    // The authority was put back too, so only the replica can tell.
+    primary.record.log = recorded;
     primary.serve(NO_TRIMMING);
     primary.put("bob", 0, 20);
 
     replica.start(NO_TRIMMING);
     until(() -> String.valueOf(replica.store().status().notFollowing()).contains("holds records"));
     assertThat(replica.store().status().appliedOffset()).isEqualTo(15);
+    assertThat(replica.store().status().notServing()).contains("cannot follow");
     replica.close();
 
     delete(replica.layout().data());
@@ -160,12 +165,12 @@ class ReplicaTest {
     delete(primary.layout().writes());
     primary.start(NO_TRIMMING);
     primary.awaitLoss();
-    primary.store().acceptLoss().get();
+    primary.store().acceptLoss(RepairOptions.NONE).get();
     primary.awaitServing();
     primary.put("bob", 0, 3);
 
     replica.awaitCaughtUpWith(primary);
-    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 10));
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 15));
     assertThat(replica.keysOf("bob")).isEqualTo(keys(0, 3));
   }
 
@@ -178,6 +183,10 @@ class ReplicaTest {
       var stub = ReplicationGrpc.newBlockingStub(channel);
       Position start = Position.getDefaultInstance();
       assertThatThrownBy(() -> stub.follow(start).next()).hasMessageContaining("PERMISSION_DENIED");
+      assertThatThrownBy(() -> stub.offer(OfferRequest.getDefaultInstance()))
+          .hasMessageContaining("PERMISSION_DENIED");
+      assertThatThrownBy(() -> ReplicationGrpc.newBlockingV2Stub(channel).donate().read())
+          .hasMessageContaining("PERMISSION_DENIED");
       assertThatThrownBy(() -> stub.seed(start).next()).hasMessageContaining("PERMISSION_DENIED");
     } finally {
       channel.shutdownNow();

@@ -55,6 +55,10 @@ final class TestNode implements AutoCloseable {
 
   final Set<String> erased;
   final ScriptedFencing.NodeRecord record = new ScriptedFencing.NodeRecord();
+
+  /** The replicas in the configuration, which a repair waits for. */
+  List<String> replicas = List.of("copy");
+
   Schedule schedule = Schedule.DEFAULT;
   private final Path dir;
   private final String store;
@@ -80,14 +84,44 @@ final class TestNode implements AutoCloseable {
 
   /** The replica of this primary, which must have started once so that its port is known. */
   TestNode replica() {
-    return new TestNode(dir, "copy", kind, erased, primaryPort);
+    return replica("copy");
+  }
+
+  /** One of the {@link #replicas}. */
+  TestNode replica(String name) {
+    if (!replicas.contains(name)) {
+      throw new IllegalArgumentException(name + " is not configured");
+    }
+    TestNode replica = new TestNode(dir, name, kind, erased, primaryPort);
+    replica.replicas = replicas;
+    return replica;
+  }
+
+  /** Deletes every folder of the node. */
+  void loseDisk() throws Exception {
+    close();
+    delete(home());
+  }
+
+  Path home() {
+    return dir.resolve(store + "-0");
+  }
+
+  /** Starts a primary that has lost its log, and repairs it. */
+  RepairReport repair(RepairOptions options) throws Exception {
+    if (node == null) {
+      start(NO_TRIMMING);
+    }
+    awaitLoss();
+    RepairReport report = node.acceptLoss(options).get();
+    awaitServing();
+    return report;
   }
 
   NodeConfig config() {
-    var stores =
-        List.of(
-            new StoreSpec("main", kind, 1, null).on(schedule),
-            new StoreSpec("copy", kind, 1, "main").on(schedule));
+    List<StoreSpec> stores = new ArrayList<>();
+    stores.add(new StoreSpec("main", kind, 1, null).on(schedule));
+    replicas.forEach(name -> stores.add(new StoreSpec(name, kind, 1, "main").on(schedule)));
     List<NodeSpec> nodes = new ArrayList<>();
     List<Grant> grants = new ArrayList<>();
     for (StoreSpec spec : stores) {
@@ -98,7 +132,7 @@ final class TestNode implements AutoCloseable {
       grants.add(Grant.of(name, Role.NODE, name));
     }
     String name = store + "-0";
-    Path home = dir.resolve(name);
+    Path home = home();
     var folders = new NodeConfig.Folders(home + "/log", home + "/backups", home + "/spool");
     var cluster = new ClusterMap("test", stores, nodes);
     return new NodeConfig(

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -45,6 +46,7 @@ public final class QueueEngine implements JobQueue {
   private final Batch batch;
   private final Dispatcher dispatcher;
   private final Stopwatch sinceOpen;
+  private volatile LongUnaryOperator idOfOffset = LongUnaryOperator.identity();
 
   public QueueEngine(Path folder) throws IOException {
     this(folder, Ticker.systemTicker());
@@ -81,8 +83,13 @@ public final class QueueEngine implements JobQueue {
     return rocks.call(
         () -> {
           dispatcher.take(request);
-          return taken.rows();
+          return taken.rows().stream().map(this::named).toList();
         });
+  }
+
+  @Override
+  public void nameJobs(LongUnaryOperator ids) {
+    idOfOffset = ids;
   }
 
   @Override
@@ -147,7 +154,7 @@ public final class QueueEngine implements JobQueue {
         byId(
             entry -> {
               Job job = tables.job(JobTables.id(entry.key()));
-              return job != null && job.dead() ? job.row() : null;
+              return job != null && job.dead() ? row(job) : null;
             });
     return rocks.call(() -> listing.from(tables.dead(), after(cursor), limit, filter));
   }
@@ -164,7 +171,16 @@ public final class QueueEngine implements JobQueue {
   }
 
   private StoredRow row(Job job) {
-    return dispatcher.counted(job).row();
+    return named(dispatcher.counted(job).row());
+  }
+
+  private StoredRow named(StoredRow job) {
+    if (job.deliveries() == 0) {
+      return job;
+    }
+    long id = idOfOffset.applyAsLong(job.offset());
+    return new StoredRow(
+        id, job.subject(), job.generation(), job.key(), job.value(), job.deliveries());
   }
 
   private static Listing byId(Listing.Decoder decoder) {
@@ -174,7 +190,7 @@ public final class QueueEngine implements JobQueue {
   private static byte[] after(String cursor) {
     Long id = Longs.tryParse(cursor.isEmpty() ? "0" : cursor);
     if (id == null || id < 0) {
-      throw new IllegalArgumentException("The cursor is not a job's id");
+      throw new IllegalArgumentException("The cursor is not one that this queue gave");
     }
     return JobTables.idKey(id + 1);
   }

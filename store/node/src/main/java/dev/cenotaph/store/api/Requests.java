@@ -84,7 +84,7 @@ record Requests(Store store, int shard, MeterRegistry meters) {
     return store.take(rows(max, 1), visibility, wait);
   }
 
-  CompletableFuture<Void> ack(List<Long> jobIds) {
+  CompletableFuture<List<Long>> ack(List<Long> jobIds) {
     requireKind(StoreKind.QUEUE, "a queue");
     checkArgument(jobIds.size() <= MAX_ACKS, "One call may finish at most %s jobs", MAX_ACKS);
     checkArgument(jobIds.stream().allMatch(id -> id > 0), "A job's id is a number from 1 up");

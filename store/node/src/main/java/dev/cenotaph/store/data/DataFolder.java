@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,18 @@ public record DataFolder(Path root) {
 
   public LogMarker marker() throws IOException {
     return JournaledEngine.markerOf(current());
+  }
+
+  /** The lineage of the log that the data last followed. A restore leaves it as it is. */
+  public Lineage lineage() {
+    return Lineage.read(root);
+  }
+
+  public void keep(Lineage lineage) throws IOException {
+    if (!lineage.equals(lineage())) {
+      DurableFiles.createFolder(root);
+      lineage.write(root);
+    }
   }
 
   /** Removes what an interrupted replacement left behind. */
@@ -44,10 +57,17 @@ public record DataFolder(Path root) {
     DurableFiles.rename(incoming(), current());
   }
 
-  /** Copies rather than links, because only the engine knows which of its files never change. */
   public void restore(Backup backup) throws IOException {
-    Folders.copy(backup.data(), prepare());
+    copyIn(backup);
     swapIn();
+  }
+
+  /**
+   * Gets a backup ready for {@link #swapIn}. It copies rather than links, because only the engine
+   * knows which of its files never change.
+   */
+  public void copyIn(Backup backup) throws IOException {
+    Folders.copy(backup.data(), prepare());
   }
 
   private Path incoming() {

@@ -1,6 +1,8 @@
 package dev.cenotaph.store.data;
 
 import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import io.grpc.BindableService;
@@ -20,10 +22,10 @@ public interface Duty extends Closeable {
 
   void write(List<Write> writes, Outcomes outcomes);
 
-  CompletableFuture<Void> ack(List<Long> jobIds);
+  CompletableFuture<List<Long>> ack(List<Long> jobIds);
 
   /** On the upkeep thread. */
-  void acceptLoss();
+  RepairReport acceptLoss(RepairOptions options) throws IOException;
 
   /** Called often on the upkeep thread. */
   void maintain() throws IOException;

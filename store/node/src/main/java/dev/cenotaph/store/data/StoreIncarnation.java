@@ -17,6 +17,7 @@ import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
+import dev.cenotaph.store.log.JobIds;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -120,7 +121,7 @@ public final class StoreIncarnation implements Closeable {
     Condition condition = fencing.condition();
     return switch (condition) {
       case SERVING -> fencing.cutOff() ? StoreStatus.CUT_OFF : null;
-      case STARTING -> opened ? "It is waiting for the authority" : "Its data is catching up";
+      case STARTING -> opened ? StoreStatus.AWAITING_AUTHORITY : "Its data is catching up";
       case MISCONFIGURED -> fencing.misconfiguration();
       default -> "It is " + Ascii.toLowerCase(condition.name());
     };
@@ -164,6 +165,18 @@ public final class StoreIncarnation implements Closeable {
 
   public long epochId() {
     return epochId;
+  }
+
+  /** How much of which log the engine holds. */
+  public LogMarker applied() {
+    return new LogMarker(epochId, applier.offset());
+  }
+
+  /** Has a queue hand its jobs out under these ids. */
+  public void nameJobs(JobIds ids) {
+    if (engine.rows() instanceof JobQueue queue) {
+      queue.nameJobs(ids::idOf);
+    }
   }
 
   /** Records, before any of its records is applied, that the data now follows this epoch. */
@@ -211,7 +224,7 @@ public final class StoreIncarnation implements Closeable {
 
   public synchronized void checkpoint() {
     try {
-      engine.checkpoint(new LogMarker(epochId, applier.offset()));
+      engine.checkpoint(applied());
       checkpointNanos = System.nanoTime();
       dueShare = drawDueShare();
     } catch (IOException e) {
@@ -225,9 +238,14 @@ public final class StoreIncarnation implements Closeable {
       throw new GateClosedException(
           GateClosedException.Kind.QUARANTINED, "The node's data has not caught up");
     }
+    return backupAsItIs();
+  }
+
+  /** On the upkeep thread, for data that is known to be worth keeping though it may not serve. */
+  public Backup backupAsItIs() throws IOException {
     // A backup holds every write that was acknowledged before it was asked for.
     applier.caughtUp().join();
-    return parts.backups().take(engine, new LogMarker(epochId, applier.offset()));
+    return parts.backups().take(engine, applied());
   }
 
   /** Checkpoints every acknowledged write. Whatever feeds the replayer must have stopped. */

@@ -3,7 +3,6 @@ package dev.cenotaph.store.log;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
@@ -42,31 +41,23 @@ record History(int format, long logId, List<Epoch> epochs) {
     return epochs.get(epochs.size() - 1);
   }
 
-  /** The epoch that wrote the record at this offset, or the first if there is no such record. */
-  Epoch writerOf(long offset) {
-    return epochs.stream()
-        .filter(epoch -> epoch.after() < offset)
-        .reduce((earlier, later) -> later)
-        .orElse(epochs.get(0));
-  }
-
-  /** Adds an epoch, and forgets those that ended before the log's start. */
+  /** Adds an epoch, and if there are too many, forgets some that ended before the log's start. */
   History then(Epoch next, long logStart) {
     List<Epoch> kept = new ArrayList<>(epochs);
     kept.add(next);
-    while (kept.get(1).after() < logStart) {
+    while (kept.size() > Lineage.MAX_EPOCHS && kept.get(1).after() < logStart) {
       kept.remove(0);
     }
     return new History(format, logId, List.copyOf(kept));
   }
 
-  /** Whether everything up to the marker is also in a log with this history and this end. */
-  boolean includes(LogMarker marker, long logEnd) {
+  /** The lineage of a log with this history, which continues the logs before it. */
+  Lineage after(Lineage earlier) {
+    List<Lineage.Span> spans = new ArrayList<>(earlier.spans());
     for (int i = 0; i < epochs.size(); i++) {
-      if (epochs.get(i).id() == marker.logId()) {
-        return marker.offset() <= (i + 1 < epochs.size() ? epochs.get(i + 1).after() : logEnd);
-      }
+      long last = i + 1 < epochs.size() ? epochs.get(i + 1).after() : Long.MAX_VALUE;
+      spans.add(new Lineage.Span(epochs.get(i).id(), epochs.get(i).after(), last));
     }
-    return marker.equals(LogMarker.NONE);
+    return Lineage.of(spans);
   }
 }

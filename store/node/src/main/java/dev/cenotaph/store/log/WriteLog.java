@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One log folder. It can be read once it is open, and written once it has {@link #begin begun}. */
 public final class WriteLog implements Closeable {
+  /** How far past every known offset a log starts that replaces a lost one. */
+  public static final long OFFSETS_SKIPPED = 1L << 40;
+
   private static final int STEPS_TO_DROP_ALL = 32;
 
   /** How a data folder or backup stands to this log. */
@@ -32,7 +35,9 @@ public final class WriteLog implements Closeable {
   private final SegmentIndex segments;
   private final SegmentIndex.Tail tail;
   private final ValueFiles files;
+  private final Lineage earlier;
   private volatile History history;
+  private volatile Lineage lineage;
   private volatile @Nullable GroupCommit writer;
   private LongConsumer syncNanos = nanos -> {};
 
@@ -43,6 +48,8 @@ public final class WriteLog implements Closeable {
       throw new LogDamagedException(folder.resolve(History.FILE) + " is missing");
     }
     history = History.read(folder);
+    earlier = Lineage.read(folder);
+    lineage = history.after(earlier);
     segments = new SegmentIndex(folder, history.logId());
     tail = segments.load(history.epochs().get(0).after());
     files = new ValueFiles(folder.resolve("values"));
@@ -55,12 +62,18 @@ public final class WriteLog implements Closeable {
 
   /** Creates an empty log that continues from a {@link #newHistory}, in a folder not yet there. */
   public static void create(Path folder, LogMarker start) throws IOException {
+    create(folder, start, Lineage.NONE);
+  }
+
+  /** The same, for a log whose first record follows data of this lineage. */
+  public static void create(Path folder, LogMarker start, Lineage earlier) throws IOException {
     Path draft = folder.resolveSibling(folder.getFileName() + ".new");
     DurableFiles.createFolder(draft);
     var first = new History.Epoch(start.logId(), start.offset());
     var history = new History(History.FORMAT, new SecureRandom().nextLong(), List.of(first));
     SegmentFile.create(draft, history.logId(), 1, SegmentFile.FIRST_FRAME);
     history.write(draft);
+    earlier.write(draft);
     DurableFiles.rename(draft, folder);
   }
 
@@ -95,6 +108,7 @@ public final class WriteLog implements Closeable {
     History next = history.then(epoch, segments.start());
     next.write(folder);
     history = next;
+    lineage = next.after(earlier);
     writer = new GroupCommit(appender, tail.offset(), files, sink, syncNanos);
   }
 
@@ -110,7 +124,16 @@ public final class WriteLog implements Closeable {
 
   /** The id of the epoch that wrote the last record. Every complete copy of the log knows it. */
   public long lastWrittenEpochId() {
-    return history.writerOf(durableOffset()).id();
+    return history.after(Lineage.NONE).writerOf(durableOffset());
+  }
+
+  public Lineage lineage() {
+    return lineage;
+  }
+
+  /** Whether the log was created by a release in which the authority kept no mark of it. */
+  public boolean predatesMarks() {
+    return !Files.exists(folder.resolve(Lineage.FILE));
   }
 
   /** How many times the log has begun, for as long as no segment has been dropped. */
@@ -129,10 +152,29 @@ public final class WriteLog implements Closeable {
   }
 
   public Fit fit(LogMarker marker) {
-    if (marker.offset() < startOffset()) {
-      return Fit.TOO_OLD;
+    if (marker.offset() > 0 && !reaches(marker) && !forgotten(marker)) {
+      return Fit.DIVERGED;
     }
-    return history.includes(marker, durableOffset()) ? Fit.FOLLOWS : Fit.DIVERGED;
+    return marker.offset() < startOffset() ? Fit.TOO_OLD : Fit.FOLLOWS;
+  }
+
+  /** Whether the log has been at this marker, or else was started to replace a log that had. */
+  public boolean accountsFor(LogMarker marker) {
+    return reaches(marker) || marker.offset() < history.epochs().get(0).after();
+  }
+
+  private boolean reaches(LogMarker marker) {
+    return marker.offset() <= durableOffset() && lineage.includes(marker);
+  }
+
+  /**
+   * A trimmed log may have forgotten its first epochs. Those of a lost log lie much further back.
+   */
+  private boolean forgotten(LogMarker marker) {
+    long known = lineage.spans().get(0).after();
+    return known < startOffset()
+        && marker.offset() <= known
+        && known - marker.offset() < OFFSETS_SKIPPED / 2;
   }
 
   /** Reads from the end of a frame, which is where every marker lies. */

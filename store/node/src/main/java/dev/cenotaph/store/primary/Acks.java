@@ -3,7 +3,9 @@ package dev.cenotaph.store.primary;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.store.log.Append;
+import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.WriteLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -14,12 +16,22 @@ final class Acks {
 
   private final Semaphore room = new Semaphore(MAX_UNAPPLIED);
 
-  CompletableFuture<Void> log(List<Long> jobIds, WriteLog log) {
-    // An ack of a job that is yet to come would mean one thing now and another on replay.
+  /** Completes with the ids that name no job of this log, once the others are durable. */
+  CompletableFuture<List<Long>> log(List<Long> jobIds, WriteLog log) {
+    JobIds ids = new JobIds(log.lineage());
     long end = log.durableOffset();
-    List<Long> known = jobIds.stream().filter(id -> id > 0 && id <= end).toList();
+    List<Long> known = new ArrayList<>(jobIds.size());
+    List<Long> unknown = new ArrayList<>();
+    for (long id : jobIds) {
+      long offset = ids.offsetOf(id, end);
+      if (offset == 0) {
+        unknown.add(id);
+      } else {
+        known.add(offset);
+      }
+    }
     if (known.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(unknown);
     }
     if (!room.tryAcquire(known.size())) {
       return CompletableFuture.failedFuture(
@@ -28,14 +40,14 @@ final class Acks {
     }
     var batch = new Batch(known, room, new CompletableFuture<>());
     log.append(batch);
-    return batch.durable();
+    return batch.durable().thenApply(durable -> unknown);
   }
 
-  private record Batch(List<Long> jobIds, Semaphore room, CompletableFuture<Void> durable)
+  private record Batch(List<Long> offsets, Semaphore room, CompletableFuture<Void> durable)
       implements Append {
     @Override
     public int size() {
-      return jobIds.size();
+      return offsets.size();
     }
 
     @Override
@@ -45,7 +57,7 @@ final class Acks {
 
     @Override
     public Change record(int index, long offset) {
-      return new Change.Ack(offset, jobIds.get(index));
+      return new Change.Ack(offset, offsets.get(index));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.cenotaph.store.primary;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogReader;
@@ -26,14 +27,10 @@ record LogFeed(PrimaryIncarnation term, WriteLog log, Outbound<LogPiece> out) {
   void run(LogMarker from) throws IOException {
     switch (log.fit(from)) {
       case TOO_OLD -> throw reseed("The log starts after offset " + log.startOffset());
-      case DIVERGED ->
-          throw Status.FAILED_PRECONDITION
-              .withDescription(
-                  "The replica holds records that its primary's log does not. Put the primary's"
-                      + " own log back, or empty the replica's data folder")
-              .asRuntimeException();
+      case DIVERGED -> throw diverged();
       case FOLLOWS -> {}
     }
+    out.send(piece().addAllLineage(log.lineage().toMessages()).build());
     try (LogReader reader = log.readAfter(from.offset())) {
       for (int idlePolls = 0; term.soundLog() != null; ) {
         long purges = log.valueFiles().purges();
@@ -57,9 +54,9 @@ record LogFeed(PrimaryIncarnation term, WriteLog log, Outbound<LogPiece> out) {
     LogPiece.Builder message = piece();
     for (Frame frame : frames) {
       for (long offset : log.valueFiles().offsetsIn(frame)) {
-        out.sendFile(
+        FolderTransfer.sendFile(
             log.valueFiles().path(offset),
-            bytes -> piece().setValueOffset(offset).setValue(bytes).build());
+            bytes -> out.send(piece().setValueOffset(offset).setValue(bytes).build()));
       }
       message.addFrames(
           LogFrame.newBuilder()
@@ -77,6 +74,12 @@ record LogFeed(PrimaryIncarnation term, WriteLog log, Outbound<LogPiece> out) {
 
   private LogPiece.Builder piece() {
     return LogPiece.newBuilder().setEpochId(log.epochId()).setDurableOffset(log.durableOffset());
+  }
+
+  static RuntimeException diverged() {
+    return Status.FAILED_PRECONDITION
+        .withDescription("The replica holds records that its primary's log does not")
+        .asRuntimeException();
   }
 
   private static RuntimeException reseed(String why) {

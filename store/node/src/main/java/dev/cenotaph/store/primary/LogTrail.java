@@ -27,7 +27,7 @@ record LogTrail(Parts parts, Supplier<@Nullable WriteLog> soundLog) implements T
     parts.staging().purge(tombstones, throttle);
     log.purge(through, tombstones, throttle);
     for (Path folder : MoreFiles.listFiles(parts.layout().log())) {
-      if (folder.getFileName().toString().startsWith(Recovery.LOST_PREFIX)) {
+      if (folder.getFileName().toString().startsWith(Repair.LOST_PREFIX)) {
         FileTrees.delete(folder);
       }
     }

@@ -6,6 +6,8 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
@@ -25,6 +27,7 @@ public final class Primary implements Duty {
   private final Parts parts;
   private final WriteChecks checks;
   private final Acks acks = new Acks();
+  private final Survivors survivors = new Survivors();
   private volatile PrimaryIncarnation term;
 
   public Primary(Parts parts) throws IOException {
@@ -60,7 +63,7 @@ public final class Primary implements Duty {
   }
 
   @Override
-  public CompletableFuture<Void> ack(List<Long> jobIds) {
+  public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
     PrimaryIncarnation now = term;
     WriteLog log = now.soundLog();
     return log == null || !now.session().opened()
@@ -74,14 +77,17 @@ public final class Primary implements Duty {
   }
 
   @Override
-  public void acceptLoss() {
+  public RepairReport acceptLoss(RepairOptions options) throws IOException {
     checkState(term.loss() != null, "This node has not lost its log");
+    Repair repair = new Repair(parts, term, survivors, options);
     try {
       term.close();
-      Recovery.restartHistory(parts);
+      RepairReport report = repair.carryOut();
       term = new PrimaryIncarnation(parts);
+      return report;
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot start a new log", e);
+      throw e;
     }
   }
 
@@ -99,7 +105,7 @@ public final class Primary implements Duty {
     WriteLog log = now.soundLog();
     long applied = now.session().applier().offset();
     return new StoreStatus(
-        now.loss() == null ? now.session().notServing() : now.loss(),
+        now.notServing(),
         null,
         log == null ? applied : log.durableOffset(),
         applied,
@@ -111,7 +117,7 @@ public final class Primary implements Duty {
 
   @Override
   public List<BindableService> services() {
-    return List.of(new ReplicationService(parts, () -> term));
+    return List.of(new ReplicationService(parts, () -> term, survivors));
   }
 
   @Override

@@ -1,12 +1,19 @@
 package dev.cenotaph.store.primary;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
@@ -14,8 +21,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,13 +39,24 @@ final class PrimaryIncarnation implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryIncarnation.class);
   private static final Duration POLL = Duration.ofMillis(5);
 
+  /** A disk that is put back by less than this may go unnoticed. Each mark costs a Raft commit. */
+  private static final Duration MARK_INTERVAL = Duration.ofSeconds(1);
+
+  /** In a larger store the interval is this for each shard, which caps its marks at 20 a second. */
+  private static final Duration MARK_INTERVAL_PER_SHARD = Duration.ofMillis(50);
+
+  private static final Duration LAST_MARK_PATIENCE = Duration.ofMillis(500);
+
+  private final Parts parts;
   private final StoreIncarnation session;
   private final @Nullable WriteLog log;
   private final Thread roller = new Thread(this::rollForward, "roll-forward");
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private volatile boolean awaitingAuthority;
   private volatile @Nullable String loss;
-  private volatile boolean closed;
 
   PrimaryIncarnation(Parts parts) throws IOException {
+    this.parts = parts;
     Recovery.Result recovered = Recovery.recover(parts);
     log = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     if (recovered instanceof Recovery.Lost lost) {
@@ -48,6 +69,8 @@ final class PrimaryIncarnation implements Closeable {
     }
     session = new StoreIncarnation(parts, new LogTrail(parts, this::soundLog));
     if (log != null) {
+      parts.data().keep(log.lineage());
+      session.nameJobs(new JobIds(log.lineage()));
       roller.setDaemon(true);
       roller.start();
     }
@@ -63,11 +86,29 @@ final class PrimaryIncarnation implements Closeable {
 
   /** The log, unless writes are lost or the term is over. */
   @Nullable WriteLog soundLog() {
-    return loss == null && !closed ? log : null;
+    return loss == null && closing.getCount() > 0 ? log : null;
   }
 
   @Nullable String loss() {
     return loss;
+  }
+
+  @Nullable String notServing() {
+    if (loss != null) {
+      return loss;
+    }
+    return awaitingAuthority && session.fencing().condition() == Condition.STARTING
+        ? StoreStatus.AWAITING_AUTHORITY
+        : session.notServing();
+  }
+
+  /** How far the authority knows this node's log to have reached before this start. */
+  long recordedOffset() {
+    CompletableFuture<Optional<LogMark>> recorded = session.fencing().recordedLog();
+    checkState(
+        recorded.isDone(),
+        "The node has yet to hear from the authority what it has lost; try again");
+    return recorded.join().map(LogMark::getOffset).orElse(0L);
   }
 
   private void rollForward() {
@@ -77,7 +118,7 @@ final class PrimaryIncarnation implements Closeable {
         session.follow(log.lastWrittenEpochId());
         replay(log);
         log.checkTail();
-        openUnlessReplaced(log);
+        serveUnlessReplaced(log);
       }
     } catch (LogDamagedException e) {
       stayOut(String.valueOf(e.getMessage()));
@@ -101,25 +142,42 @@ final class PrimaryIncarnation implements Closeable {
     LOG.info("Rolled forward from offset {} to {}", from, replayer.offset());
   }
 
-  /**
-   * A node that has lost all its folders looks new, and only the authority knows better: it has
-   * seen more starts than the log has.
-   */
-  private void openUnlessReplaced(WriteLog source) {
-    if (source.durableOffset() == 0) {
-      await(() -> session.fencing().incarnation() > 0);
-      if (session.fencing().incarnation() > source.starts()) {
-        stayOut("this node has run before, but not with this log, which is empty");
-        return;
-      }
+  /** A log that was wiped or put back looks sound, and only the authority knows better. */
+  private void serveUnlessReplaced(WriteLog source) {
+    awaitingAuthority = true;
+    CompletableFuture<Optional<LogMark>> recorded = session.fencing().recordedLog();
+    await(recorded::isDone);
+    var witness = new LogWitness(source, session.fencing());
+    String mismatch = witness.mismatch(recorded.join());
+    if (mismatch != null) {
+      stayOut(mismatch);
+      return;
     }
+    await(witness.record()::isDone);
     session.followOn(source.epochId());
     session.open();
+    awaitingAuthority = false;
+    keepRecording(witness);
+  }
+
+  /** Returns when the node stops, once the log's end is on record or the authority proves slow. */
+  private void keepRecording(LogWitness witness) {
+    Duration interval =
+        Comparators.max(
+            MARK_INTERVAL, MARK_INTERVAL_PER_SHARD.multipliedBy(parts.identity().store().shards()));
+    CompletableFuture<Void> last = witness.record();
+    while (!Uninterruptibles.awaitUninterruptibly(closing, interval)) {
+      last = last.isDone() ? witness.record() : last;
+    }
+    witness
+        .record()
+        .completeOnTimeout(null, LAST_MARK_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private void await(BooleanSupplier done) {
     while (!done.getAsBoolean()) {
-      if (closed) {
+      if (closing.getCount() == 0) {
         throw new CancellationException();
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
@@ -130,14 +188,14 @@ final class PrimaryIncarnation implements Closeable {
     loss =
         "Acknowledged writes may be lost: "
             + why
-            + ". Put the log back and restart, or accept the loss with POST /v1/accept-loss,"
-            + " after which the replicas drop whatever only they still hold";
+            + ". Put the log back and restart, or run \"cenotaph accept-loss\" (POST"
+            + " /v1/accept-loss) to go on from the best surviving replica or backup";
     LOG.error("The node stays out. {}", loss);
   }
 
   @Override
   public void close() throws IOException {
-    closed = true;
+    closing.countDown();
     session.replayer().cancel();
     Uninterruptibles.joinUninterruptibly(roller);
     try (log) {

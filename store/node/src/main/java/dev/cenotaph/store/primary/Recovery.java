@@ -1,17 +1,20 @@
 package dev.cenotaph.store.primary;
 
-import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.LogReader;
+import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.log.WriteLog.Fit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,14 +22,6 @@ import org.slf4j.LoggerFactory;
 /** Brings a primary's data folder, log and backups into agreement while none of them is open. */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-
-  /**
-   * How far past the data's marker a new log starts. The engine and the replicas may hold lost
-   * records beyond the marker, and no offset or job id of theirs may be used again.
-   */
-  private static final long OFFSETS_SKIPPED = 1L << 40;
-
-  static final String LOST_PREFIX = "lost-";
 
   /** Whether the data can roll forward. */
   sealed interface Result {}
@@ -81,27 +76,27 @@ final class Recovery {
   }
 
   /**
-   * Starts a new history from the data folder or the newest backup, whichever goes further. The new
-   * log comes last, so a crash on the way leaves the node waiting for the same decision.
+   * How far an emptied data folder would roll forward, if that may be further than this data did:
+   * it is from another history, or met damage that lies before the newest backup. Otherwise 0.
    */
-  static void restartHistory(Parts parts) throws IOException {
-    Path folder = parts.layout().writes();
-    if (Files.exists(folder)) {
-      Path aside = folder.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
-      DurableFiles.rename(folder, aside);
-      LOG.warn("What was left of the log is now in {}. The next purge deletes it.", aside);
+  static long reachOfLogAndBackup(Parts parts, LogMarker data) throws IOException {
+    LogMarker base = parts.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
+    long reach = 0;
+    try (WriteLog log = new WriteLog(parts.layout().writes())) {
+      if (log.fit(base) == Fit.FOLLOWS
+          && (base.offset() > data.offset() || log.fit(data) == Fit.DIVERGED)) {
+        try (LogReader reader = log.readAfter(base.offset())) {
+          for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
+            for (Frame frame : frames) {
+              RecordCodec.decode(frame, log.valueFiles(), new ArrayList<>());
+            }
+            reach = frames.get(frames.size() - 1).last();
+          }
+        }
+      }
+    } catch (LogDamagedException e) {
+      LOG.info("The log cannot be read beyond offset {}: {}", reach, e.getMessage());
     }
-    DataFolder data = parts.data();
-    Backup backup = parts.backups().newest().orElse(null);
-    if (backup != null && backup.marker().offset() > data.marker().offset()) {
-      data.restore(backup);
-    }
-    LOG.warn("An operator accepted the loss of the writes after offset {}", data.marker().offset());
-    LogMarker start = WriteLog.newHistory(data.marker().offset() + OFFSETS_SKIPPED);
-    try (JournaledEngine engine = parts.openEngine()) {
-      engine.checkpoint(start);
-      parts.backups().take(engine, start);
-    }
-    WriteLog.create(folder, start);
+    return reach;
   }
 }

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.primary;
 
-import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -8,10 +7,15 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.v1.DonateReply;
 import dev.cenotaph.store.v1.LogPiece;
+import dev.cenotaph.store.v1.OfferReply;
+import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.Status;
@@ -19,8 +23,6 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -32,21 +34,22 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
   private final Parts parts;
   private final Supplier<PrimaryIncarnation> terms;
+  private final Survivors survivors;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
   private interface Sender<T> {
     void send(PrimaryIncarnation term, WriteLog log, Outbound<T> out) throws IOException;
   }
 
-  ReplicationService(Parts parts, Supplier<PrimaryIncarnation> terms) {
+  ReplicationService(Parts parts, Supplier<PrimaryIncarnation> terms, Survivors survivors) {
+    this.survivors = survivors;
     this.parts = parts;
     this.terms = terms;
   }
 
   @Override
   public void follow(Position from, StreamObserver<LogPiece> stream) {
-    var marker = new LogMarker(from.getEpochId(), from.getOffset());
-    serve(stream, (term, log, out) -> new LogFeed(term, log, out).run(marker));
+    serve(stream, (term, log, out) -> new LogFeed(term, log, out).run(marker(from)));
   }
 
   @Override
@@ -54,6 +57,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     serve(
         stream,
         (term, log, out) -> {
+          if (log.fit(marker(from)) == WriteLog.Fit.DIVERGED) {
+            throw LogFeed.diverged();
+          }
           boolean usable =
               parts
                   .backups()
@@ -68,28 +74,46 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
           }
           Backup backup = parts.backups().pinNewest().orElseThrow();
           try {
-            sendFolder(backup.data(), out);
+            FolderTransfer.send(backup.data(), out::send);
           } finally {
             parts.backups().unpin(backup);
           }
         });
   }
 
-  private static void sendFolder(Path root, Outbound<BackupPiece> out) throws IOException {
-    for (Path path : FileTrees.walk(root)) {
-      var piece = BackupPiece.newBuilder().setPath(root.relativize(path).toString());
-      if (Files.isDirectory(path)) {
-        out.send(piece.setFolder(true).build());
-      } else {
-        out.sendFile(path, bytes -> piece.setBytes(bytes).build());
-      }
+  @Override
+  public void offer(OfferRequest offer, StreamObserver<OfferReply> reply) {
+    requireOwnReplica();
+    boolean wanted =
+        survivors.offered(
+            Callers.require(Role.NODE).name(),
+            marker(offer.getReaches()),
+            Lineage.from(offer.getLineageList()));
+    reply.onNext(OfferReply.newBuilder().setWanted(wanted).build());
+    reply.onCompleted();
+  }
+
+  @Override
+  public StreamObserver<BackupPiece> donate(StreamObserver<DonateReply> reply) {
+    requireOwnReplica();
+    var donation = new Donation((ServerCallStreamObserver<DonateReply>) reply);
+    if (!survivors.donating(Callers.require(Role.NODE).name(), donation)) {
+      throw Status.ABORTED.withDescription("No repair waits for this copy").asRuntimeException();
     }
+    return donation;
+  }
+
+  private static LogMarker marker(Position position) {
+    return new LogMarker(position.getEpochId(), position.getOffset());
   }
 
   private <T> void serve(StreamObserver<T> stream, Sender<T> sender) {
     requireOwnReplica();
     PrimaryIncarnation term = terms.get();
     WriteLog log = term.soundLog();
+    if (term.loss() != null) {
+      throw Status.DATA_LOSS.withDescription("The primary has lost its log").asRuntimeException();
+    }
     // Until it has opened, a primary may yet find that its log is not to be trusted.
     if (log == null || !term.session().opened()) {
       throw Status.UNAVAILABLE.withDescription("The primary does not serve").asRuntimeException();

@@ -1,14 +1,14 @@
 package dev.cenotaph.store.replica;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -22,12 +22,11 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +43,23 @@ final class Follower implements Closeable {
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration SLOW_RETRY = Duration.ofSeconds(5);
 
+  /** The primary sends something twice a second. */
+  private static final Duration TOO_SILENT = Duration.ofSeconds(5);
+
+  /** These say that the primary is away, and nothing about the replica. */
+  private static final Set<Status.Code> PRIMARY_AWAY =
+      Set.of(
+          Status.Code.UNAVAILABLE,
+          Status.Code.DATA_LOSS,
+          Status.Code.ABORTED,
+          Status.Code.CANCELLED,
+          Status.Code.INTERNAL,
+          Status.Code.UNKNOWN);
+
+  private static final String DIVERGED =
+      "It holds records that its primary's log does not, and keeps them. Read from it what you need,"
+          + " or repair the primary from it; \"cenotaph accept-loss\" on this node gives them up";
+
   private final Parts parts;
   private final StoreIncarnation session;
   private final ValueFiles files;
@@ -52,6 +68,8 @@ final class Follower implements Closeable {
   private final Lag lag = new Lag();
   private final Thread thread = new Thread(this::run, "follower");
   private volatile boolean seeded;
+  private volatile boolean givenUp;
+  private volatile @Nullable String obstacle;
   private volatile long heardNanos = System.nanoTime();
   private volatile @Nullable String trouble = "It has not reached its primary yet";
 
@@ -75,7 +93,23 @@ final class Follower implements Closeable {
   }
 
   @Nullable String trouble() {
-    return trouble;
+    return trouble == null && silence().compareTo(TOO_SILENT) > 0
+        ? "It has read nothing from its primary for " + silence().toSeconds() + " s"
+        : trouble;
+  }
+
+  /** Why the replica could not follow when its primary last served, or null if it could. */
+  @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  boolean diverged() {
+    return DIVERGED.equals(obstacle);
+  }
+
+  /** Has the replica seed itself, whatever it holds. */
+  void giveUpData() {
+    givenUp = true;
   }
 
   /** Whether a backup has been fetched, and waits to be swapped in. */
@@ -104,7 +138,7 @@ final class Follower implements Closeable {
           // A fetch that failed has left rows that no sweep or purge reaches.
           parts.data().tidy();
           channel.resetConnectBackoff();
-          if (!follow()) {
+          if (givenUp || !follow()) {
             // Each attempt may cost the primary a backup.
             pause = SLOW_RETRY;
             fetchBackup();
@@ -115,14 +149,32 @@ final class Follower implements Closeable {
           calls.detach(outer);
         }
       } catch (StatusRuntimeException e) {
-        report(e.getStatus().getCode() + ": " + e.getStatus().getDescription());
+        report(e.getStatus());
       } catch (IOException e) {
-        report(e.toString());
+        reportObstacle(e.toString());
         pause = SLOW_RETRY;
       } catch (CancellationException e) {
         return;
       }
     }
+  }
+
+  private void report(Status status) {
+    String why = status.getCode() + ": " + status.getDescription();
+    if (status.getCode() == Status.Code.DATA_LOSS) {
+      // The rows were given up for a copy that is now lost itself.
+      givenUp = false;
+    }
+    if (PRIMARY_AWAY.contains(status.getCode())) {
+      report(why);
+    } else {
+      reportObstacle(status.getCode() == Status.Code.FAILED_PRECONDITION ? DIVERGED : why);
+    }
+  }
+
+  private void reportObstacle(String why) {
+    obstacle = why;
+    report(why);
   }
 
   private void report(String why) {
@@ -142,13 +194,18 @@ final class Follower implements Closeable {
       while (pieces.hasNext()) {
         LogPiece piece = pieces.next();
         heardNanos = System.nanoTime();
-        trouble = null;
         if (target < 0) {
           LOG.info("Following the primary from offset {}", replayer.offset());
+          parts.data().keep(Lineage.from(piece.getLineageList()));
           session.follow(piece.getEpochId());
           target = piece.getDurableOffset();
         }
         receive(piece);
+        trouble = null;
+        // An empty piece shows nothing about a replica that fails at its next record.
+        if (piece.getFramesCount() > 0 || replayer.offset() >= piece.getDurableOffset()) {
+          obstacle = null;
+        }
         if (replayer.offset() >= target) {
           replayer.applied().thenRun(session::open);
           target = Long.MAX_VALUE;
@@ -156,13 +213,18 @@ final class Follower implements Closeable {
       }
       return true;
     } catch (LogDamagedException e) {
-      report("A value from the primary's log is damaged. Seeding from a backup");
+      reportObstacle("A value from the primary's log is damaged. Seeding from a backup");
       return false;
     } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.DATA_LOSS) {
+        report(e.getStatus());
+        new Donor(parts, session, channel).offer();
+        return true;
+      }
       if (e.getStatus().getCode() != Status.Code.OUT_OF_RANGE) {
         throw e;
       }
-      report(e.getStatus().getDescription() + ". Seeding from a backup");
+      reportObstacle(e.getStatus().getDescription() + ". Seeding from a backup");
       return false;
     }
   }
@@ -184,30 +246,22 @@ final class Follower implements Closeable {
   }
 
   private void fetchBackup() throws IOException {
-    Path root = parts.data().prepare().normalize();
+    Path root = parts.data().prepare();
     Iterator<BackupPiece> pieces = ReplicationGrpc.newBlockingStub(channel).seed(position());
     while (pieces.hasNext()) {
       BackupPiece piece = pieces.next();
       heardNanos = System.nanoTime();
-      Path path = root.resolve(piece.getPath()).normalize();
-      if (!path.startsWith(root)) {
-        throw new IOException("The primary sent a path outside its backup");
-      }
-      if (piece.getFolder()) {
-        Files.createDirectories(path);
-      } else {
-        try (OutputStream out = Files.newOutputStream(path, CREATE, APPEND)) {
-          piece.getBytes().writeTo(out);
-        }
-      }
+      FolderTransfer.receive(root, piece);
     }
   }
 
   private Position position() {
-    return Position.newBuilder()
-        .setEpochId(session.epochId())
-        .setOffset(session.replayer().offset())
-        .build();
+    return position(
+        givenUp ? LogMarker.NONE : new LogMarker(session.epochId(), session.replayer().offset()));
+  }
+
+  static Position position(LogMarker marker) {
+    return Position.newBuilder().setEpochId(marker.logId()).setOffset(marker.offset()).build();
   }
 
   @Override

@@ -1,14 +1,20 @@
 package dev.cenotaph.store.replica;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Duty;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.StoreIncarnation;
@@ -24,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The duties of a read-only copy of a primary. After a start it serves once it has caught up. If
  * its primary is silent it serves what it has, unless its data folder is older than it once was.
+ * One that cannot follow a primary that serves is not ready. It still answers reads, because it may
+ * hold the last copy of some rows.
  */
 public final class Replica implements Duty {
   private static final Duration PRIMARY_SILENT = Duration.ofSeconds(2);
@@ -76,7 +84,7 @@ public final class Replica implements Duty {
   }
 
   @Override
-  public CompletableFuture<Void> ack(List<Long> jobIds) {
+  public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
     return CompletableFuture.failedFuture(new IllegalArgumentException(readOnly()));
   }
 
@@ -85,8 +93,12 @@ public final class Replica implements Duty {
   }
 
   @Override
-  public void acceptLoss() {
-    throw new IllegalStateException("A replica has no log to lose");
+  public RepairReport acceptLoss(RepairOptions options) throws IOException {
+    checkArgument(options.equals(RepairOptions.NONE), "A replica can only seed from its primary");
+    checkState(follower.diverged(), "This replica holds nothing that its primary is known to lack");
+    Backup aside = follower.session().backupAsItIs();
+    follower.giveUpData();
+    return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString());
   }
 
   @Override
@@ -117,8 +129,9 @@ public final class Replica implements Duty {
   public StoreStatus status() {
     Follower now = follower;
     long applied = now.session().applier().offset();
+    String obstacle = now.obstacle();
     return new StoreStatus(
-        now.session().notServing(),
+        obstacle == null ? now.session().notServing() : "It cannot follow its primary. " + obstacle,
         now.trouble(),
         Math.max(applied, now.lag().durableOffset()),
         applied,

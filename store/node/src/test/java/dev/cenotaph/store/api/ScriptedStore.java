@@ -18,6 +18,8 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Upload;
@@ -122,9 +124,10 @@ final class ScriptedStore implements Store {
   }
 
   @Override
-  public synchronized CompletableFuture<Void> ack(List<Long> jobIds) {
+  public synchronized CompletableFuture<List<Long>> ack(List<Long> jobIds) {
+    List<Long> unknown = jobIds.stream().filter(id -> id > offset).toList();
     jobIds.forEach(id -> apply(new Change.Ack(++offset, id)));
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(unknown);
   }
 
   @Override
@@ -138,7 +141,7 @@ final class ScriptedStore implements Store {
   }
 
   @Override
-  public CompletableFuture<Void> acceptLoss() {
+  public CompletableFuture<RepairReport> acceptLoss(RepairOptions options) {
     return CompletableFuture.failedFuture(new IllegalStateException("Nothing is lost"));
   }
 

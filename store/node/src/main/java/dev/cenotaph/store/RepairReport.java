@@ -1,0 +1,29 @@
+package dev.cenotaph.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What accepting a loss kept.
+ *
+ * @param kept the copy that the node now starts from; null on a replica, which seeds itself
+ * @param others the other copies that were found
+ * @param absent the replicas that did not answer, and keep whatever more they hold
+ * @param recordedOffset how far the authority knew the lost log to have reached
+ * @param setAside the backup in which the node's own data went, if it had rows that were given up
+ */
+public record RepairReport(
+    @Nullable Copy kept,
+    List<Copy> others,
+    List<String> absent,
+    long recordedOffset,
+    @Nullable String setAside) {
+
+  /**
+   * One surviving copy of a shard.
+   *
+   * @param backup its folder, if it is one of the primary's backups
+   * @param offset how much of the log it holds
+   */
+  public record Copy(String node, @Nullable String backup, long offset) {}
+}

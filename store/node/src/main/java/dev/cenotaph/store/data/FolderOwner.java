@@ -1,0 +1,52 @@
+package dev.cenotaph.store.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.Formats;
+import dev.cenotaph.protocol.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The shard that a data or log folder belongs to. A folder's erasure progress counts other shards'
+ * subjects as done, so under another shard's node it would vouch for rows that were never swept.
+ *
+ * @param store the primary store, whose replicas hold the same rows
+ */
+public record FolderOwner(int format, String store, int shard) {
+  private static final int FORMAT = 1;
+  private static final String FILE = "owner.json";
+
+  public FolderOwner {
+    Formats.check(format, FORMAT);
+  }
+
+  /** Labels a node's folders, or throws {@link IllegalArgumentException} if one is another's. */
+  public static void claim(Layout layout, Identity node) throws IOException {
+    String store = Objects.requireNonNullElse(node.store().primary(), node.store().name());
+    var self = new FolderOwner(FORMAT, store, node.shard());
+    List<Path> folders = List.of(layout.data(), layout.log());
+    for (Path folder : folders) {
+      Path file = folder.resolve(FILE);
+      FolderOwner found = Files.exists(file) ? Json.read(file, FolderOwner.class) : self;
+      checkArgument(
+          found.equals(self),
+          "%s belongs to shard %s of %s, so %s cannot start on it",
+          folder,
+          found.shard(),
+          found.store(),
+          node.node());
+    }
+    for (Path folder : folders) {
+      if (!Files.exists(folder.resolve(FILE))) {
+        DurableFiles.createFolder(folder);
+        DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(self));
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.cenotaph.store.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.Formats;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.store.v1.EpochSpan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Which epoch wrote which offsets of a shard, oldest first, across every log that it has had. An
+ * offset alone cannot say whether one copy contains another, since a copy that was left behind by a
+ * repair has records that no later log holds. Each copy keeps the lineage beside its data, so it
+ * outlives the log.
+ */
+public record Lineage(int format, List<Span> spans) {
+  static final int FORMAT = 1;
+  static final String FILE = "lineage.json";
+
+  /** One epoch is added at each start, and the oldest are forgotten beyond this many. */
+  static final int MAX_EPOCHS = 10_000;
+
+  public static final Lineage NONE = of(List.of());
+
+  /** An epoch's records come after one offset, and end at another. The newest may have no end. */
+  public record Span(long epochId, long after, long last) {}
+
+  public Lineage {
+    Formats.check(format, FORMAT);
+    checkArgument(spans != null, "a lineage needs its spans");
+  }
+
+  static Lineage of(List<Span> spans) {
+    return new Lineage(FORMAT, List.copyOf(spans));
+  }
+
+  /** All that is known of a copy whose lineage is lost. */
+  public static Lineage endingAt(LogMarker marker) {
+    return of(List.of(new Span(marker.logId(), 0, marker.offset())));
+  }
+
+  public static Lineage from(List<EpochSpan> sent) {
+    return of(sent.stream().map(s -> new Span(s.getEpochId(), s.getAfter(), s.getLast())).toList());
+  }
+
+  public List<EpochSpan> toMessages() {
+    return spans.stream()
+        .map(
+            span ->
+                EpochSpan.newBuilder()
+                    .setEpochId(span.epochId())
+                    .setAfter(span.after())
+                    .setLast(span.last())
+                    .build())
+        .toList();
+  }
+
+  /** The lineage that a folder keeps, or {@link #NONE}. */
+  public static Lineage read(Path folder) {
+    Path file = folder.resolve(FILE);
+    return Files.exists(file) ? Json.read(file, Lineage.class) : NONE;
+  }
+
+  public void write(Path folder) throws IOException {
+    DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(this));
+  }
+
+  /** Whether everything up to the marker belongs to this lineage. */
+  public boolean includes(LogMarker marker) {
+    return spans.stream()
+        .anyMatch(span -> span.epochId() == marker.logId() && marker.offset() <= span.last());
+  }
+
+  /** The lineage of a copy that ends at this offset. */
+  public Lineage through(long end) {
+    return of(
+        spans.stream()
+            .skip(Math.max(0, spans.size() - MAX_EPOCHS))
+            .map(s -> new Span(s.epochId(), Math.min(s.after(), end), Math.min(s.last(), end)))
+            .toList());
+  }
+
+  /** The epoch that wrote the record at this offset, or the first if there is no such record. */
+  long writerOf(long offset) {
+    int i = spans.size() - 1;
+    while (i > 0 && spans.get(i).after() >= offset) {
+      i--;
+    }
+    return spans.get(i).epochId();
+  }
+}

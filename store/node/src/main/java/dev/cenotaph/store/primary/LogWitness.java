@@ -1,0 +1,55 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.log.WriteLog;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the authority vouch for a primary's log. Each epoch is recorded there before it takes a
+ * write, and the log's end as it grows, so no disk that was wiped or put back passes for the one
+ * that last served. One thread calls at a time.
+ */
+final class LogWitness {
+  private final WriteLog log;
+  private final Fencing fencing;
+  private LogMark sent = LogMark.getDefaultInstance();
+  private CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
+
+  LogWitness(WriteLog log, Fencing fencing) {
+    this.log = log;
+    this.fencing = fencing;
+  }
+
+  /** Why this is not the log that the authority's record speaks of, or null if it is. */
+  @Nullable String mismatch(Optional<LogMark> recorded) {
+    if (recorded.isEmpty()) {
+      // The node first ran under a release that recorded only its number of starts.
+      boolean replaced = !log.predatesMarks() || fencing.incarnation() > log.starts();
+      return log.durableOffset() == 0 && replaced
+          ? "this node has run before, but not with this log, which is empty"
+          : null;
+    }
+    var mark = new LogMarker(recorded.get().getEpochId(), recorded.get().getOffset());
+    if (mark.equals(LogMarker.NONE) || log.accountsFor(mark)) {
+      return null;
+    }
+    return ("this node has run before, with a log that reached offset %d at least. This log ends"
+            + " at %d, and is an older copy or another log")
+        .formatted(mark.offset(), log.durableOffset());
+  }
+
+  /** Completes when the authority knows of the log's present end. */
+  CompletableFuture<Void> record() {
+    LogMark mark =
+        LogMark.newBuilder().setEpochId(log.epochId()).setOffset(log.durableOffset()).build();
+    if (!mark.equals(sent)) {
+      sent = mark;
+      committed = fencing.recordLog(mark);
+    }
+    return committed;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.cenotaph.store.primary;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.log.WriteLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a new log for a primary that has lost its own, from the surviving copy that goes furthest.
+ * Choosing and fetching that copy change nothing, so they may fail freely. On the upkeep thread.
+ */
+final class Repair {
+  static final String LOST_PREFIX = "lost-";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  /** The primary's data, one of its backups, or a replica's copy. */
+  private record Source(String node, @Nullable Backup backup, LogMarker reaches, Lineage lineage) {
+    RepairReport.Copy copy() {
+      String folder = backup == null ? null : backup.folder().toString();
+      return new RepairReport.Copy(node, folder, reaches.offset());
+    }
+  }
+
+  private final Parts parts;
+  private final DataFolder data;
+  private final long recordedOffset;
+  private final List<Source> sources = new ArrayList<>();
+  private final List<String> absent;
+  private final Source own;
+  private final Source best;
+
+  /**
+   * Chooses the copy, and fetches it if it is a replica's.
+   *
+   * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
+   */
+  Repair(Parts parts, PrimaryIncarnation term, Survivors survivors, RepairOptions options)
+      throws IOException {
+    this.parts = parts;
+    data = parts.data();
+    recordedOffset = term.recordedOffset();
+    own = new Source(parts.identity().node(), null, term.session().applied(), data.lineage());
+    sources.add(own);
+    for (Backup backup : parts.backups().all()) {
+      sources.add(new Source(own.node(), backup, backup.marker(), own.lineage()));
+    }
+    absent = hearReplicas(survivors, options.without());
+    best = choose(options.from());
+    if (!best.node().equals(own.node())) {
+      fetch(survivors);
+    }
+  }
+
+  /** Adds the replicas' copies to the sources, and gives the replicas that did not answer. */
+  private List<String> hearReplicas(Survivors survivors, List<String> excused) {
+    List<String> silent = new ArrayList<>();
+    parts.config().cluster().stores().stream()
+        .filter(store -> parts.identity().store().name().equals(store.primary()))
+        .forEach(store -> silent.add(store.nodeName(parts.identity().shard())));
+    List<String> needed = silent.stream().filter(node -> !excused.contains(node)).toList();
+    for (Survivors.Offer offer : survivors.gather(needed)) {
+      sources.add(new Source(offer.node(), null, offer.reaches(), offer.lineage()));
+      silent.remove(offer.node());
+    }
+    checkState(
+        excused.containsAll(silent),
+        "No answer from %s, which may hold writes that no other copy has. Start it and ask again,"
+            + " or repair without it (--without NODE)",
+        String.join(", ", needed.stream().filter(silent::contains).toList()));
+    return silent;
+  }
+
+  /** Of equal copies the first is taken, which is the cheapest. */
+  private Source choose(@Nullable String from) throws IOException {
+    Source chosen =
+        sources.stream()
+            .filter(source -> from == null || source.node().equals(from))
+            .max(Comparator.comparingLong(source -> source.reaches().offset()))
+            .orElseThrow(() -> new IllegalStateException(from + " has offered no copy"));
+    if (from == null) {
+      long replayed = Recovery.reachOfLogAndBackup(parts, own.reaches());
+      checkState(
+          replayed <= chosen.reaches().offset(),
+          "The log and backups reach offset %s, and the best copy only %s. Stop the node, move its"
+              + " data folder's contents away and start it, so that it rolls forward that far",
+          replayed,
+          chosen.reaches().offset());
+    }
+    return chosen;
+  }
+
+  private void fetch(Survivors survivors) throws IOException {
+    try {
+      Path incoming = data.prepare();
+      survivors.fetch(best.node(), incoming);
+      if (JournaledEngine.markerOf(incoming).offset() < best.reaches().offset()) {
+        throw new IOException("It sent less than it had offered");
+      }
+    } catch (IOException e) {
+      data.tidy();
+      throw new IllegalStateException(
+          "Cannot fetch the copy of " + best.node() + ", so nothing has changed. " + e.getMessage(),
+          e);
+    }
+  }
+
+  /**
+   * Once the data and the log are closed. The old log goes first and the new one comes last, so a
+   * crash on the way leaves the node waiting for the same decision.
+   */
+  RepairReport carryOut() throws IOException {
+    Path writes = parts.layout().writes();
+    if (Files.exists(writes)) {
+      Path aside = writes.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
+      DurableFiles.rename(writes, aside);
+      LOG.warn("What was left of the log is now in {}. The next purge deletes it.", aside);
+    }
+    Lineage lineage = lineageOfBest();
+    String setAside = null;
+    if (!best.equals(own)) {
+      if (best.backup() != null) {
+        data.copyIn(best.backup());
+      }
+      if (own.reaches().offset() > 0
+          && !lineage.through(best.reaches().offset()).includes(own.reaches())) {
+        setAside = backUpAs(own.reaches()).folder().toString();
+      }
+      data.swapIn();
+    }
+    long kept = data.marker().offset();
+    // No offset of a lost record may be used again, whichever copy may still hold that record.
+    long highest = sources.stream().mapToLong(source -> source.reaches().offset()).max().orElse(0);
+    LogMarker start =
+        WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED);
+    data.keep(lineage.through(kept));
+    backUpAs(start);
+    WriteLog.create(writes, start, lineage.through(kept));
+
+    var report =
+        new RepairReport(
+            best.copy(),
+            sources.stream().filter(source -> !source.equals(best)).map(Source::copy).toList(),
+            absent,
+            recordedOffset,
+            setAside);
+    LOG.warn("An operator accepted the loss of the log: {}", report);
+    return report;
+  }
+
+  /** A backup has none of its own, but another copy's may cover it. */
+  private Lineage lineageOfBest() {
+    return Stream.concat(Stream.of(best), sources.stream())
+        .map(Source::lineage)
+        .filter(lineage -> lineage.includes(best.reaches()))
+        .findFirst()
+        .orElse(Lineage.endingAt(best.reaches()));
+  }
+
+  private Backup backUpAs(LogMarker marker) throws IOException {
+    try (JournaledEngine engine = parts.openEngine()) {
+      engine.checkpoint(marker);
+      return parts.backups().take(engine, marker);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.cenotaph.store.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.FolderTransfer;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.v1.DonateReply;
+import dev.cenotaph.store.v1.OfferRequest;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Offers a replica's copy to a primary that has lost its log, and sends it if a repair asks. */
+record Donor(Parts parts, StoreIncarnation session, ManagedChannel channel) {
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  private interface Step {
+    void run() throws StatusException, InterruptedException;
+  }
+
+  /** On the follower's thread. */
+  void offer() throws IOException {
+    Lineage lineage = parts.data().lineage();
+    LogMarker data = session.applied();
+    // A backup from outside the lineage holds rows that an operator chose to give up.
+    Optional<LogMarker> betterBackup =
+        parts
+            .backups()
+            .newest()
+            .map(Backup::marker)
+            .filter(at -> at.offset() > data.offset())
+            .filter(at -> lineage.equals(Lineage.NONE) || lineage.includes(at));
+    OfferRequest offer =
+        OfferRequest.newBuilder()
+            .setReaches(Follower.position(betterBackup.orElse(data)))
+            .addAllLineage(lineage.toMessages())
+            .build();
+    if (ReplicationGrpc.newBlockingStub(channel).offer(offer).getWanted()) {
+      donate(betterBackup.isEmpty());
+    }
+  }
+
+  /** The call begins before the backup, so that the primary hears if this node dies meanwhile. */
+  private void donate(boolean afresh) throws IOException {
+    BlockingClientCall<BackupPiece, DonateReply> call =
+        ReplicationGrpc.newBlockingV2Stub(channel).donate();
+    if (afresh) {
+      backUp();
+    }
+    Backup backup =
+        parts.backups().pinNewest().orElseThrow(() -> new IOException("The backup has expired"));
+    try {
+      FolderTransfer.send(backup.data(), piece -> unchecked(() -> call.write(piece)));
+      call.halfClose();
+      unchecked(call::read);
+    } finally {
+      parts.backups().unpin(backup);
+    }
+  }
+
+  /** It polls, because a node that is stopping runs no more tasks on its upkeep thread. */
+  private void backUp() throws IOException {
+    CompletableFuture<Backup> taken =
+        CompletableFuture.supplyAsync(() -> Io.call(session::backupAsItIs), parts.upkeep());
+    while (!taken.isDone()) {
+      if (channel.isShutdown()) {
+        throw new CancellationException();
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    try {
+      taken.join();
+    } catch (CompletionException e) {
+      throw new IOException("Cannot take a backup for the primary's repair: " + e.getCause(), e);
+    }
+  }
+
+  private static void unchecked(Step step) {
+    try {
+      step.run();
+    } catch (StatusException e) {
+      throw e.getStatus().asRuntimeException();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException();
+    }
+  }
+}

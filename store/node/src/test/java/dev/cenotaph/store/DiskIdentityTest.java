@@ -1,0 +1,152 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.copy;
+import static dev.cenotaph.store.TestNode.delete;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.store.data.FolderOwner;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A primary serves only on the log that the authority last heard of. */
+class DiskIdentityTest {
+  @TempDir Path dir;
+  private TestNode node;
+
+  @BeforeEach
+  void start() throws Exception {
+    node = new TestNode(dir, StoreKind.KEY_VALUE);
+    node.replicas = List.of();
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startsWithoutTheAuthorityDoNotHideAWipedDisk(boolean markedBefore) throws Exception {
+    node.loseDisk();
+    if (!markedBefore) {
+      node.record.log = Optional.empty();
+    }
+    node.record.reachable = false;
+    for (int start = 0; start < 4; start++) {
+      node.start(NO_TRIMMING);
+      until(() -> StoreStatus.AWAITING_AUTHORITY.equals(node.store().status().notServing()));
+      node.close();
+    }
+    node.record.reachable = true;
+
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("has run before");
+  }
+
+  @Test
+  void aDiskFromBeforeTheLastStartStaysOutUntilTheRightOneIsBack() throws Exception {
+    node.close();
+    copy(node.home(), dir.resolve("old"));
+    node.serve(NO_TRIMMING);
+    // The start alone is on record, as if the node had died before its next mark.
+    node.record.reachable = false;
+    node.put("ann", 5, 8);
+    node.close();
+    node.record.reachable = true;
+    copy(node.home(), dir.resolve("right"));
+
+    copy(dir.resolve("old"), node.home());
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("an older copy");
+    node.close();
+
+    copy(dir.resolve("right"), node.home());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 8));
+  }
+
+  @Test
+  void aCopyOfTheLogTakenWhileItServedDoesNotPassForTheWhole() throws Exception {
+    copy(node.layout().writes(), dir.resolve("old"));
+    node.put("ann", 5, 8);
+    until(() -> node.record.log.orElseThrow().getOffset() == 8);
+    node.close();
+    delete(node.layout().data());
+    copy(dir.resolve("old"), node.layout().writes());
+
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("reached offset 8", "ends at 5");
+    RepairReport report = node.repair(RepairOptions.NONE);
+    assertThat(report.kept().offset()).isEqualTo(5);
+    assertThat(report.recordedOffset()).isEqualTo(8);
+  }
+
+  @Test
+  void theRightLogCanBePutBackAfterAStartOnAWipedDisk() throws Exception {
+    node.close();
+    copy(node.layout().writes(), dir.resolve("right"));
+    node.loseDisk();
+    node.start(NO_TRIMMING);
+    node.awaitLoss();
+    node.close();
+
+    copy(dir.resolve("right"), node.layout().writes());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aFolderFromBeforeMarksIsAdoptedAndGuardedFromThenOn() throws Exception {
+    node.close();
+    for (Path folder : List.of(node.layout().data(), node.layout().writes())) {
+      Files.delete(folder.resolve("lineage.json"));
+    }
+    copy(node.home(), dir.resolve("old"));
+    node.record.log = Optional.empty();
+
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+    node.close();
+    copy(dir.resolve("old"), node.home());
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("an older copy");
+  }
+
+  @Test
+  void aRepairedLogNeedsNoSecondRepairIfTheAuthorityForgetsTheFirst() throws Exception {
+    node.loseDisk();
+    var recorded = node.record.log;
+    node.repair(RepairOptions.NONE);
+    node.put("bob", 0, 2);
+    node.close();
+    node.record.log = recorded;
+
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("bob")).isEqualTo(keys(0, 2));
+  }
+
+  @Test
+  void anotherShardsNodeCannotStartOnTheFolders() {
+    var other = new Identity("test", new StoreSpec("main", StoreKind.KEY_VALUE, 2, null), 1);
+
+    assertThatThrownBy(() -> FolderOwner.claim(node.layout(), other))
+        .hasMessageContaining("belongs to shard 0 of main, so main-1 cannot start on it");
+  }
+}

@@ -1,0 +1,206 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.copy;
+import static dev.cenotaph.store.TestNode.delete;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.protocol.config.StoreKind;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Accepting a loss keeps the best surviving copy, and destroys no other that holds more. */
+class RepairTest {
+  private static final RepairOptions WITHOUT_FAR = new RepairOptions(null, List.of("far-0"));
+
+  @TempDir Path dir;
+  private TestNode primary;
+  private TestNode near;
+  private TestNode far;
+
+  private void startAll(StoreKind kind) throws Exception {
+    primary = new TestNode(dir, kind);
+    primary.replicas = List.of("near", "far");
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 0, 10);
+    near = primary.replica("near");
+    far = primary.replica("far");
+    near.serve(NO_TRIMMING);
+    far.serve(NO_TRIMMING);
+  }
+
+  /** Leaves 10 rows on the near replica, which runs, and 15 on the far one, which is down. */
+  private void loseThePrimaryWithTheBestCopyDown(StoreKind kind) throws Exception {
+    startAll(kind);
+    near.close();
+    primary.close();
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 10, 15);
+    far.awaitCaughtUpWith(primary);
+    far.close();
+    primary.loseDisk();
+    near.start(NO_TRIMMING);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    near.close();
+    far.close();
+    primary.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
+  void itStartsFromTheReplicaThatGoesFurthest(StoreKind kind) throws Exception {
+    loseThePrimaryWithTheBestCopyDown(kind);
+    far.start(NO_TRIMMING);
+
+    RepairReport report = primary.repair(RepairOptions.NONE);
+
+    assertThat(report.kept()).isEqualTo(new RepairReport.Copy("far-0", null, 15));
+    assertThat(report.others()).contains(new RepairReport.Copy("near-0", null, 10));
+    assertAllHold("ann", keys(0, 15));
+    primary.close();
+    delete(primary.layout().data());
+    primary.serve(NO_TRIMMING);
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
+  }
+
+  @Test
+  void itChangesNothingWhileAReplicaIsSilent() throws Exception {
+    loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
+
+    assertThatThrownBy(() -> primary.repair(RepairOptions.NONE))
+        .hasCauseInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("No answer from far-0,");
+
+    far.start(NO_TRIMMING);
+    primary.repair(RepairOptions.NONE);
+    assertAllHold("ann", keys(0, 15));
+  }
+
+  @Test
+  void aReplicaThatReturnsWithMoreKeepsItAndIsNotReadyUntilItIsGivenUp() throws Exception {
+    loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
+    assertThat(primary.repair(WITHOUT_FAR).absent()).containsExactly("far-0");
+    primary.put("bob", 0, 3);
+
+    far.start(NO_TRIMMING);
+    awaitDiverged(far);
+    assertThat(far.store().status().appliedOffset()).isEqualTo(15);
+    assertThatThrownBy(() -> near.store().acceptLoss(RepairOptions.NONE).get())
+        .hasCauseInstanceOf(IllegalStateException.class);
+
+    Path aside = Path.of(far.store().acceptLoss(RepairOptions.NONE).get().setAside());
+    assertAllHold("bob", keys(0, 3));
+    assertThat(JournaledEngine.markerOf(aside.resolve("data")).offset()).isEqualTo(15);
+  }
+
+  @Test
+  void aReplicaLeftBehindOutlastsALaterRepairAndCanBeChosenForOne() throws Exception {
+    loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
+    primary.repair(WITHOUT_FAR);
+    primary.put("bob", 0, 3);
+    near.awaitCaughtUpWith(primary);
+    primary.loseDisk();
+    far.start(NO_TRIMMING);
+    assertThat(primary.repair(RepairOptions.NONE).kept().node()).isEqualTo("near-0");
+    awaitDiverged(far);
+
+    primary.close();
+    delete(primary.layout().writes());
+    RepairReport report = primary.repair(new RepairOptions("far-0", List.of()));
+
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
+    assertThat(report.setAside()).isNotNull();
+    far.awaitCaughtUpWith(primary);
+    awaitDiverged(near);
+    assertThat(near.keysOf("bob")).isEqualTo(keys(0, 3));
+  }
+
+  @Test
+  void aReplicaThatReturnsWithLessSeedsItself() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    far.close();
+    primary.close();
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 10, 15);
+    near.awaitCaughtUpWith(primary);
+    primary.loseDisk();
+    primary.repair(WITHOUT_FAR);
+
+    far.start(NO_TRIMMING);
+    assertAllHold("ann", keys(0, 15));
+  }
+
+  @Test
+  void eachTotalLossStartsBeyondTheLastAndTheReplicasFollow() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    for (int rows = 10; rows < 16; rows += 2) {
+      long end = primary.store().status().durableOffset();
+      primary.loseDisk();
+      primary.repair(RepairOptions.NONE);
+      assertThat(primary.store().status().logStartOffset()).isGreaterThan(end);
+      primary.put("ann", rows, rows + 2);
+      assertAllHold("ann", keys(0, rows + 2));
+    }
+  }
+
+  @Test
+  void aReplicasBackupCountsWhenItsDataIsGoneToo() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    far.store().backup().get();
+    primary.loseDisk();
+    near.loseDisk();
+    far.close();
+    delete(far.layout().data());
+    near.start(NO_TRIMMING);
+    far.start(NO_TRIMMING);
+
+    primary.repair(RepairOptions.NONE);
+    assertAllHold("ann", keys(0, 10));
+  }
+
+  @Test
+  void itDoesNotThrowAwayASoundLogThatGoesFurtherThanEveryCopy() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    near.close();
+    far.close();
+    primary.put("ann", 10, 15);
+    primary.close();
+    try (TestNode stranger = new TestNode(dir.resolve("elsewhere"), StoreKind.KEY_VALUE)) {
+      stranger.serve(NO_TRIMMING);
+      stranger.put("eve", 0, 2);
+      stranger.close();
+      copy(stranger.layout().data(), primary.layout().data());
+    }
+
+    assertThatThrownBy(() -> primary.repair(new RepairOptions(null, List.of("near-0", "far-0"))))
+        .hasMessageContaining("reach offset 15");
+    primary.close();
+    delete(primary.layout().data());
+    primary.serve(NO_TRIMMING);
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
+  }
+
+  private static void awaitDiverged(TestNode replica) {
+    until(() -> String.valueOf(replica.store().status().notServing()).contains("holds records"));
+  }
+
+  private void assertAllHold(String subject, List<String> expected) throws Exception {
+    near.awaitCaughtUpWith(primary);
+    far.awaitCaughtUpWith(primary);
+    for (TestNode node : List.of(primary, near, far)) {
+      assertThat(node.keysOf(subject)).isEqualTo(expected);
+    }
+  }
+}
