@@ -43,6 +43,8 @@ describes the product as it is.
 
 - [The write log](write-log.md)
 - [Replicas, backups and retention](replicas-and-retention.md)
+- [Repair, and knowing a disk](repair-and-disk-identity.md)
+- [Job ids](job-ids.md)
 - [Flow control in a store's APIs](store-api.md)
 - [The key-value and queue engines on RocksDB](key-value-and-queue.md)
 - [The append log: an index that never changes, and a bitmap that does](append-log.md)
