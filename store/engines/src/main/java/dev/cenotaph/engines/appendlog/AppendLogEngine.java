@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A segmented append log. Listings are in the order of offsets, and a cursor is an offset in
- * decimal: the page starts after it. Getting or deleting a key reads through its subject's rows.
+ * decimal: the page starts after it.
  */
 public final class AppendLogEngine implements RowEngine {
   private static final int SEGMENT_ROWS = 1 << 21;
@@ -113,19 +113,20 @@ public final class AppendLogEngine implements RowEngine {
 
   private Optional<StoredRow> find(String subject, String key, ReadFilter filter)
       throws IOException {
+    if (filter.deadThrough(subject) == Long.MAX_VALUE) {
+      return Optional.empty();
+    }
     SubjectRecords records = new SubjectRecords(subject);
     AtomicReference<StoredRow> newest = new AtomicReference<>();
+    SubjectRecords.Visitor untilShown =
+        (record, place) -> {
+          if (filter.shows(subject, record.generation())) {
+            newest.set(record.row());
+          }
+          return newest.get() == null;
+        };
     for (Segment segment : segments.all().reverse()) {
-      records.visit(
-          segment,
-          Place.FIRST,
-          (record, place) -> {
-            if (record.key().equals(key) && filter.shows(subject, record.generation())) {
-              newest.set(record.row());
-            }
-            return true;
-          });
-      if (newest.get() != null) {
+      if (!records.visitKey(segment, key, untilShown)) {
         break;
       }
     }
@@ -201,11 +202,11 @@ public final class AppendLogEngine implements RowEngine {
     segments.publish();
     SubjectRecords records = new SubjectRecords(delete.subject());
     for (Segment segment : segments.all()) {
-      records.visit(
+      records.visitKey(
           segment,
-          Place.FIRST,
+          delete.key(),
           (record, place) -> {
-            if (record.offset() < delete.offset() && record.key().equals(delete.key())) {
+            if (record.offset() < delete.offset()) {
               segment.setRemoved(place, true);
             }
             return true;

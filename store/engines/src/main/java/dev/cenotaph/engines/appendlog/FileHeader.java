@@ -8,6 +8,7 @@ import java.nio.file.Path;
 enum FileHeader {
   RECORDS(0x43415752),
   INDEX(0x43415749),
+  KEYS(0x4341574b),
   MANIFEST(0x4341574d);
 
   static final int BYTES = 2 * Integer.BYTES;

@@ -36,17 +36,20 @@ final class MemoryIndex implements Index {
 
   private final PagedLongs marks = new PagedLongs();
 
+  private final MemoryKeyIndex keys = new MemoryKeyIndex();
+
   private final List<Entry> pending = new ArrayList<>();
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
   private long touched;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Entry(byte[] subject, long hash, long generation, long offset, long place) {}
+  private record Entry(
+      byte[] subject, long hash, String key, long generation, long offset, long place) {}
 
   /** The record can be found after the next {@link #settle}. One thread may call. */
-  void add(byte[] subject, long generation, long offset, long place) {
-    pending.add(new Entry(subject, Index.hash(subject), generation, offset, place));
+  void add(byte[] subject, String key, long generation, long offset, long place) {
+    pending.add(new Entry(subject, Index.hash(subject), key, generation, offset, place));
     if (pending.size() == ENTRIES_AT_ONCE) {
       settle();
     }
@@ -56,6 +59,11 @@ final class MemoryIndex implements Index {
     touched = prefetch();
     pending.forEach(this::insert);
     pending.clear();
+    keys.settle();
+  }
+
+  MemoryKeyIndex keys() {
+    return keys;
   }
 
   /**
@@ -97,6 +105,9 @@ final class MemoryIndex implements Index {
       slots[slot] = hash << Integer.SIZE | (run + 1);
     }
     extend(run, place);
+    if (field(run, SIZE) > KeyIndex.UNINDEXED_PER_RUN) {
+      keys.add(KeyIndex.hash(hash, entry.key()), place);
+    }
     if (Place.ordinal(place) % ROWS_PER_MARK == 0) {
       int at = marks.grow(2);
       marks.set(at, entry.offset());

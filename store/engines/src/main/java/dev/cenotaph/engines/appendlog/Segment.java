@@ -12,6 +12,7 @@ import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -29,7 +30,8 @@ final class Segment implements Closeable {
   private final Name name;
   private final SharedFile file;
   private final AtomicLongArray removed;
-  private volatile Index index = new MemoryIndex();
+  private volatile Index index;
+  private volatile KeyIndex keys;
 
   /** The place after the last record that has reached the file. */
   private volatile long end = Place.FIRST;
@@ -49,6 +51,14 @@ final class Segment implements Closeable {
       return stem() + ".index";
     }
 
+    String keys() {
+      return stem() + ".keys";
+    }
+
+    List<String> files() {
+      return List.of(records(), index(), keys());
+    }
+
     private String stem() {
       return firstOffset + (revision == 0 ? "" : "-" + revision);
     }
@@ -61,6 +71,9 @@ final class Segment implements Closeable {
     this.folder = folder;
     this.name = name;
     this.file = file;
+    MemoryIndex empty = new MemoryIndex();
+    index = empty;
+    keys = empty.keys();
     lastOffset = name.firstOffset() - 1;
     removed = new AtomicLongArray(maxRows / Long.SIZE + 1);
   }
@@ -73,12 +86,19 @@ final class Segment implements Closeable {
 
   static Segment openSealed(Path folder, State state) throws IOException {
     var file = SharedFile.open(folder.resolve(state.name().records()), READ);
+    Closeable opened = file;
     try {
       Segment segment = restore(folder, state, file, Place.ordinal(state.end()));
-      segment.index = new DiskIndex(folder.resolve(state.name().index()));
+      opened = segment;
+      Path keysFile = folder.resolve(state.name().keys());
+      if (!Files.exists(keysFile)) {
+        // The segment was sealed by a release that had no key index.
+        DiskKeyIndex.write(segment.indexAgain().keys(), keysFile);
+      }
+      segment.openIndexes();
       return segment;
     } catch (IOException e) {
-      file.close();
+      opened.close();
       throw e;
     }
   }
@@ -89,18 +109,29 @@ final class Segment implements Closeable {
     try {
       Segment segment = restore(folder, state, file, Math.max(maxRows, Place.ordinal(state.end())));
       file.channel().truncate(Place.position(state.end()));
-      RecordReader records = segment.records(RecordReader.DENSE_BYTES);
-      while (segment.next < state.end()) {
-        records.moveTo(Place.position(segment.next));
-        byte[] subject = records.subject().getBytes(ISO_8859_1);
-        segment.indexNext(subject, records.generation(), records.offset(), records.length());
-      }
-      ((MemoryIndex) segment.index).settle();
+      segment.indexAgain();
       return segment;
     } catch (IOException e) {
       file.close();
       throw e;
     }
+  }
+
+  private MemoryIndex indexAgain() throws IOException {
+    RecordReader records = records(RecordReader.DENSE_BYTES);
+    while (next < end) {
+      records.moveTo(Place.position(next));
+      byte[] subject = records.subject().getBytes(ISO_8859_1);
+      indexNext(subject, records.key(), records.generation(), records.offset(), records.length());
+    }
+    MemoryIndex built = (MemoryIndex) index;
+    built.settle();
+    return built;
+  }
+
+  private void openIndexes() throws IOException {
+    index = new DiskIndex(folder.resolve(name.index()));
+    keys = new DiskKeyIndex(folder.resolve(name.keys()));
   }
 
   private static Segment restore(Path folder, State state, SharedFile file, int maxRows)
@@ -145,7 +176,7 @@ final class Segment implements Closeable {
     byte[] subject = put.subject().getBytes(ISO_8859_1);
     int start = buffer.position();
     RecordReader.encode(put, subject, buffer);
-    indexNext(subject, put.generation(), put.offset(), buffer.position() - start);
+    indexNext(subject, put.key(), put.generation(), put.offset(), buffer.position() - start);
   }
 
   /** Writes the buffer's records, shows them to readers and clears it. */
@@ -156,11 +187,12 @@ final class Segment implements Closeable {
     end = next;
   }
 
-  /** Syncs the records and moves the index to disk. No append may follow. */
+  /** Syncs the records and moves the indexes to disk. No append may follow. */
   void seal() throws IOException {
-    Path indexFile = folder.resolve(name.index());
-    DiskIndex.write((MemoryIndex) index, indexFile);
-    index = new DiskIndex(indexFile);
+    MemoryIndex full = (MemoryIndex) index;
+    DiskIndex.write(full, folder.resolve(name.index()));
+    DiskKeyIndex.write(full.keys(), folder.resolve(name.keys()));
+    openIndexes();
     sync();
   }
 
@@ -175,6 +207,11 @@ final class Segment implements Closeable {
   /** May name places beyond the {@link #end}, whose records are still in a buffer. */
   List<Run> runs(long subjectHash) throws IOException {
     return index.runs(subjectHash);
+  }
+
+  /** May name places beyond the {@link #end}, as {@link #runs} does. */
+  KeyIndex keys() {
+    return keys;
   }
 
   /** The place of the first record whose offset is at least this, or else the end. */
@@ -221,7 +258,7 @@ final class Segment implements Closeable {
   }
 
   void linkInto(Path other) throws IOException {
-    for (String part : List.of(name.records(), name.index())) {
+    for (String part : name.files()) {
       Snapshots.share(folder.resolve(part), other);
     }
   }
@@ -235,8 +272,9 @@ final class Segment implements Closeable {
   void discard() throws IOException {
     close();
     Freeing freeing = new Freeing();
-    freeing.delete(folder.resolve(name.records()));
-    freeing.delete(folder.resolve(name.index()));
+    for (String part : name.files()) {
+      freeing.delete(folder.resolve(part));
+    }
   }
 
   @Override
@@ -245,11 +283,15 @@ final class Segment implements Closeable {
       if (index instanceof DiskIndex sealed) {
         sealed.close();
       }
+      if (keys instanceof DiskKeyIndex sealed) {
+        sealed.close();
+      }
     }
   }
 
-  private void indexNext(byte[] subject, long generation, long offset, int recordBytes) {
-    ((MemoryIndex) index).add(subject, generation, offset, next);
+  private void indexNext(
+      byte[] subject, String key, long generation, long offset, int recordBytes) {
+    ((MemoryIndex) index).add(subject, key, generation, offset, next);
     next = Place.after(next, recordBytes);
     lastOffset = offset;
   }

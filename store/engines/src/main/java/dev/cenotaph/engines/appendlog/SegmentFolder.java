@@ -256,7 +256,7 @@ final class SegmentFolder implements Closeable {
       Segment.State state = states.get(i);
       needed.add(folder.resolve(state.name().records()));
       if (i < states.size() - 1) {
-        needed.add(folder.resolve(state.name().index()));
+        state.name().files().forEach(part -> needed.add(folder.resolve(part)));
         view = view.plus(Segment.openSealed(folder, state), view.sealed());
       } else {
         view = view.plus(Segment.openLast(folder, state, maxRows), view.sealed());

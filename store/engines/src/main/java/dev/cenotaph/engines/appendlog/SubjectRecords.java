@@ -2,7 +2,9 @@ package dev.cenotaph.engines.appendlog;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.List;
 
 /** Reads one subject's records. The index says where to look, and each record says whose it is. */
 final class SubjectRecords {
@@ -48,6 +50,56 @@ final class SubjectRecords {
       }
     }
     return true;
+  }
+
+  /** Visits the records that have a key, newest first. Returns false if told to stop. */
+  boolean visitKey(Segment segment, String key, Visitor visitor) throws IOException {
+    long end = segment.end();
+    RecordReader records = segment.records(RecordReader.SPARSE_BYTES);
+    KeyIndex.Visitor ifMatches =
+        place ->
+            place >= end
+                || segment.isRemoved(place)
+                || !records.moveTo(Place.position(place)).key().equals(key)
+                || !records.subject().equals(subject)
+                || visitor.visit(records, place);
+    List<Run> runs = segment.runs(hash);
+    for (Run run : Lists.reverse(runs)) {
+      // The run of another subject with this hash would upset the order.
+      if (runs.size() > 1
+          && run.place(0) < end
+          && !records.moveTo(Place.position(run.place(0))).subject().equals(subject)) {
+        continue;
+      }
+      if (!visitIndexed(segment, run, key, ifMatches)) {
+        return false;
+      }
+      for (int i = Math.min(run.size(), KeyIndex.UNINDEXED_PER_RUN) - 1; i >= 0; i--) {
+        if (!ifMatches.visit(run.place(i))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The key index covers all of the subject's runs, so it leaves out the places of the others. */
+  private boolean visitIndexed(Segment segment, Run run, String key, KeyIndex.Visitor visitor)
+      throws IOException {
+    boolean[] goOn = {true};
+    if (run.size() > KeyIndex.UNINDEXED_PER_RUN) {
+      long last = run.place(run.size() - 1);
+      long first = run.place(KeyIndex.UNINDEXED_PER_RUN);
+      segment
+          .keys()
+          .visit(
+              KeyIndex.hash(hash, key),
+              place -> {
+                goOn[0] = place > last || place < first || visitor.visit(place);
+                return goOn[0] && place > first;
+              });
+    }
+    return goOn[0];
   }
 
   private static int meanGapBytes(Run run) throws IOException {

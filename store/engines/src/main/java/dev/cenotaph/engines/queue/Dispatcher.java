@@ -199,11 +199,17 @@ final class Dispatcher {
 
   private void delete(Change.Delete delete) throws RocksDBException {
     batch.write();
-    for (long id : tables.idsWithKey(delete.subject(), delete.key())) {
-      if (id < delete.offset()) {
-        deleteJob(delete.subject(), id);
-      }
-    }
+    tables
+        .keys()
+        .visit(
+            delete.subject(),
+            delete.key(),
+            id -> {
+              if (id < delete.offset()) {
+                deleteJob(delete.subject(), id);
+              }
+              return true;
+            });
   }
 
   private void save(Job job) throws IOException, RocksDBException {

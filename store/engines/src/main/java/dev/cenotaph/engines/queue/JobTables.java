@@ -8,10 +8,8 @@ import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.kv.Batch;
 import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.RowKeys;
-import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.engines.kv.Table;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -24,8 +22,9 @@ import org.rocksdb.RocksDBException;
  *     run through the records rather than jumping about in them.
  * @param dead the ids of jobs that were made dead letters; the record has the last word
  * @param marks one entry: the highest id that has been handed out
+ * @param keys finds jobs in {@code bySubject} by key
  */
-record JobTables(Table records, Table bySubject, Table dead, Table marks) {
+record JobTables(Table records, Table bySubject, Table dead, Table marks, JobKeys keys) {
   static final List<Rocks.Family> FAMILIES =
       List.of(
           new Rocks.Family("jobs-1", Rocks.Layout.IN_ORDER),
@@ -35,7 +34,8 @@ record JobTables(Table records, Table bySubject, Table dead, Table marks) {
 
   static JobTables of(Rocks rocks) {
     List<Table> tables = FAMILIES.stream().map(rocks::table).toList();
-    return new JobTables(tables.get(0), tables.get(1), tables.get(2), tables.get(3));
+    return new JobTables(
+        tables.get(0), tables.get(1), tables.get(2), tables.get(3), new JobKeys(tables.get(1)));
   }
 
   @Nullable Job job(long id) throws RocksDBException {
@@ -47,27 +47,11 @@ record JobTables(Table records, Table bySubject, Table dead, Table marks) {
     return Longs.toByteArray(id);
   }
 
-  /**
-   * The ids of the subject's jobs with this key, oldest first. It reads all the subject's index.
-   */
-  List<Long> idsWithKey(String subject, String key) throws RocksDBException {
-    List<Long> ids = new ArrayList<>();
-    byte[] prefix = RowKeys.prefix(subject);
-    try (Scanner index = bySubject.subjects()) {
-      for (boolean more = index.seek(prefix, prefix); more; more = index.next()) {
-        byte[] value = index.value();
-        if (key.equals(new String(value, Long.BYTES, value.length - Long.BYTES, US_ASCII))) {
-          ids.add(id(index.key()));
-        }
-      }
-    }
-    return ids;
-  }
-
   void index(StoredRow job, Batch batch) throws RocksDBException {
     byte[] key = job.key().getBytes(US_ASCII);
     batch.value(Long.BYTES + key.length).putLong(job.generation()).put(key);
     batch.put(bySubject, subjectKey(job.subject(), job.offset()));
+    keys.enqueued(job.subject(), job.offset());
   }
 
   static byte[] subjectKey(String subject, long id) {

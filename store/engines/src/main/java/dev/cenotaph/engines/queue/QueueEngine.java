@@ -2,7 +2,6 @@ package dev.cenotaph.engines.queue;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -121,13 +121,19 @@ public final class QueueEngine implements JobQueue {
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
     return rocks.call(
         () -> {
-          for (long id : Lists.reverse(tables.idsWithKey(subject, key))) {
-            Job job = tables.job(id);
-            if (job != null && filter.shows(subject, job.row().generation())) {
-              return Optional.of(row(job));
-            }
+          AtomicReference<StoredRow> newest = new AtomicReference<>();
+          JobKeys.Visitor untilShown =
+              id -> {
+                Job job = tables.job(id);
+                if (job != null && filter.shows(subject, job.row().generation())) {
+                  newest.set(row(job));
+                }
+                return newest.get() == null;
+              };
+          if (filter.shows(subject, Long.MAX_VALUE)) {
+            tables.keys().visit(subject, key, untilShown);
           }
-          return Optional.empty();
+          return Optional.ofNullable(newest.get());
         });
   }
 

@@ -63,6 +63,9 @@ public final class EngineBenchmark implements Callable<Integer> {
       description = "Drop the engine's files from the page cache before each erasure")
   private boolean cold;
 
+  @Option(names = "--large", description = "The rows of a subject to get, delete and list from")
+  private int largeRows;
+
   private final Stopwatch applies = new Stopwatch();
   private final Stopwatch reads = new Stopwatch();
   private final Stopwatch checkpoints = new Stopwatch();
@@ -103,6 +106,9 @@ public final class EngineBenchmark implements Callable<Integer> {
           erasures.time(() -> erase(engine, subject, size));
         }
         System.out.println("erase rows=" + size + " " + erasures);
+      }
+      if (largeRows > 0) {
+        LargeSubject.measure(engine.rows(), 1L << 32, largeRows);
       }
       run("du", "-sm", folder.toString());
       String self = "/proc/" + ProcessHandle.current().pid();
