@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -79,13 +80,18 @@ class OperationsTest extends SharedCluster {
     AUTHORITY.forEach(node -> cluster.node(node).kill());
     ask("ledger-0", "/v1/backup").expect(200);
     cluster.node("ledger-0").kill();
+    Restore.newest(cluster.layout.config("ledger-0"), "lost to damage");
     Restore.newest(cluster.layout.config("ledger-0"), "dana");
+    Path spool = cluster.node("ledger-0").folder().auditSpool().resolve("spool");
+    String spooled = Files.readString(spool, StandardCharsets.ISO_8859_1);
+    Files.writeString(spool, spooled.replace("lost to", "LOST to"), StandardCharsets.ISO_8859_1);
     cluster.processes.up();
 
     awaitAudited("scrub_requested", "operator on ledger-0");
     awaitAudited("accept_loss_requested", "operator on ledger-0");
     awaitAudited("backup_requested", "operator on authority-1", "operator on ledger-0");
     awaitAudited("restore_requested", "dana on ledger-0");
+    awaitAudited("spool_damaged", "ledger-0 on ledger-0");
   }
 
   private TestCluster.Answer ask(String node, String path) {
