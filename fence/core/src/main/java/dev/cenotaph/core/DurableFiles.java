@@ -1,6 +1,7 @@
 package dev.cenotaph.core;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,11 +23,11 @@ public final class DurableFiles {
     }
   }
 
-  /** Creates a folder and any parents that are missing. */
+  /** Creates a folder and any parents that are missing, for their owner alone. */
   public static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(parent(folder));
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, PrivateFiles.FOLDER);
       sync(parent(folder));
     }
   }
@@ -34,7 +35,9 @@ public final class DurableFiles {
   /** Replaces a file's contents; a crash leaves the old ones or the new. */
   public static void replace(Path file, byte[] contents) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.write(draft, contents);
+    try (OutputStream out = PrivateFiles.newOutputStream(draft)) {
+      out.write(contents);
+    }
     sync(draft);
     rename(draft, file);
   }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** A {@link Disk} on the file system. Interrupting a thread that uses a file closes that file. */
 public final class FolderDisk implements Disk {
@@ -27,7 +28,9 @@ public final class FolderDisk implements Disk {
   public File open(String name) {
     return Io.call(
         () -> {
-          FileChannel channel = FileChannel.open(folder.resolve(name), CREATE, READ, WRITE);
+          FileChannel channel =
+              FileChannel.open(
+                  folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE);
           if (!synced || channel.size() == 0) {
             DurableFiles.sync(folder);
             synced = true;

@@ -5,15 +5,20 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.Closer;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Keeps a second process out of a node's folders. Each lock file lies beside its folder, so that it
  * holds while a restore replaces the folder.
+ *
+ * <p>It also closes the folders to other accounts. An operator, or an earlier release, may have
+ * made them under any umask.
  */
 public final class NodeLock implements Closeable {
   private final Closer held = Closer.create();
@@ -25,8 +30,13 @@ public final class NodeLock implements Closeable {
     NodeLock lock = new NodeLock();
     try {
       lock.take(config.name(), config.self().dataDir());
-      if (config.folders() != null) {
-        lock.take(config.name(), config.folders().log());
+      PrivateFiles.restrict(Path.of(config.self().dataDir()));
+      NodeConfig.Folders folders = config.folders();
+      if (folders != null) {
+        lock.take(config.name(), folders.log());
+        for (String folder : List.of(folders.log(), folders.backups(), folders.auditSpool())) {
+          PrivateFiles.restrict(Path.of(folder));
+        }
       }
       return lock;
     } catch (IOException e) {

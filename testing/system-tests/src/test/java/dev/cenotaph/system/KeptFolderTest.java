@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,15 @@ class KeptFolderTest {
   void opensWithAllThatItHeld(Path archive) throws Exception {
     try (ServerSocket turn = awaitTurn();
         TestCluster cluster = new TestCluster(unpack(archive))) {
+      for (Path folder : foldersOfStores(cluster)) {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+      }
       cluster.processes.up();
+      for (Path folder : foldersOfStores(cluster)) {
+        assertThat(Files.getPosixFilePermissions(folder))
+            .as("%s", folder)
+            .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+      }
       checkErasures(cluster);
       checkRows(cluster);
       checkTokens(cluster);
@@ -69,6 +78,13 @@ class KeptFolderTest {
       checkSearchAndJobs(cluster);
       checkHoldAndGoOn(cluster);
     }
+  }
+
+  private static List<Path> foldersOfStores(TestCluster cluster) {
+    return NODES.stream()
+        .map(node -> dev.cenotaph.store.data.Layout.of(cluster.layout.config(node)))
+        .flatMap(all -> Stream.of(all.data(), all.log(), all.backups(), all.auditSpool()))
+        .toList();
   }
 
   private static void checkErasures(TestCluster cluster) {

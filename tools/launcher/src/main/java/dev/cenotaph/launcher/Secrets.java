@@ -1,6 +1,7 @@
 package dev.cenotaph.launcher;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
@@ -43,7 +44,7 @@ final class Secrets {
   /** Creates a folder that only its owner can enter. */
   static void createFolder(Path folder) throws IOException {
     DurableFiles.createFolder(folder);
-    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    PrivateFiles.restrict(folder);
   }
 
   /** Replaces a file, in one step, with JSON that only its owner can read. */

@@ -2,11 +2,11 @@ package dev.cenotaph.authority.storage;
 
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Predicate;
 
 /** Moves a machine's files between its working folder and its snapshots. */
@@ -17,7 +17,8 @@ public final class Folders {
   public static Path dataOf(NodeConfig config) throws IOException {
     Path data = Path.of(config.self().dataDir()).toAbsolutePath().normalize();
     DurableFiles.createFolder(data);
-    return Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
+    PrivateFiles.restrict(data);
+    return data;
   }
 
   /** Leaves an empty folder, whatever was there. */

@@ -11,9 +11,13 @@ import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.intake.SafeCsv;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -112,7 +116,12 @@ public final class EraseCommand extends ClusterCommand {
       ask(batch.subjects());
     }
     // The report is opened first, so that a bad path stops the command while nothing is erased.
-    try (Writer out = report == null ? Writer.nullWriter() : Files.newBufferedWriter(report);
+    try (Writer out =
+            report == null
+                ? Writer.nullWriter()
+                : new BufferedWriter(
+                    new OutputStreamWriter(
+                        PrivateFiles.newOutputStream(report), StandardCharsets.UTF_8));
         CenotaphClient client = client()) {
       BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
       erasure.send(ticket, dueAt, file != null && !includeReopened);
