@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * Takes, runs and acknowledges the jobs of one shard. One take and one acknowledgement are in
@@ -21,7 +21,6 @@ import org.slf4j.event.Level;
  */
 final class ShardWorker {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
-  private static final Duration WARNING_GAP = Duration.ofSeconds(1);
   private static final Duration TAKE_WAIT = Duration.ofMillis(500);
   private static final Executor AFTER_PAUSE =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
@@ -35,9 +34,8 @@ final class ShardWorker {
   private final Deque<Long> toAck = new ArrayDeque<>();
   private final Spacing takes = new Spacing(Duration.ofMillis(15));
   private final Spacing acknowledgements = new Spacing(Duration.ofMillis(25));
+  private final FailureLog failures;
   private int running;
-  private long failures;
-  private long quietUntilNanos = System.nanoTime();
   private boolean taking;
   private boolean acking;
   private boolean stopping;
@@ -47,6 +45,7 @@ final class ShardWorker {
     this.shard = shard;
     this.options = options;
     this.handler = handler;
+    failures = new FailureLog(queue.name());
     slots = Math.max(1, (options.concurrency() + shard) / queue.shards());
   }
 
@@ -128,10 +127,18 @@ final class ShardWorker {
 
   private void finished(Job job, @Nullable Throwable thrown) {
     Job.Result result = job.result(thrown == null);
-    if (result == Job.Result.FAILED) {
-      logFailure(job, thrown);
-    }
+    Throwable cause =
+        thrown instanceof CompletionException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    boolean refused = result == Job.Result.DROPPED && cause instanceof Job.WriteException;
     try {
+      if (result == Job.Result.FAILED || (cause != null && !refused)) {
+        failures.log(job, result, cause);
+      }
+      if (cause != null && !refused) {
+        options.listener().failed(job, cause);
+      }
       options.listener().finished(job, result);
     } finally {
       synchronized (this) {
@@ -142,25 +149,6 @@ final class ShardWorker {
       }
       advance();
     }
-  }
-
-  /** When a store dies every job fails, and so many traces would hold up a network thread. */
-  private void logFailure(Job job, @Nullable Throwable thrown) {
-    Level level;
-    long failed;
-    synchronized (this) {
-      failed = ++failures;
-      long now = System.nanoTime();
-      level = now - quietUntilNanos >= 0 ? Level.WARN : Level.DEBUG;
-      quietUntilNanos = level == Level.WARN ? now + WARNING_GAP.toNanos() : quietUntilNanos;
-    }
-    LOG.atLevel(level)
-        .setCause(thrown)
-        .log(
-            "Job {} of {} failed, and will be handed out again; {} have failed so far",
-            job.id(),
-            queue.name(),
-            failed);
   }
 
   private void ack(List<Long> ids) {

@@ -9,5 +9,11 @@ public interface WorkerListener {
     return outcome -> {};
   }
 
+  /**
+   * Called before {@link #finished} with what a handler threw, or failed its future with. A write
+   * that was refused because its subject is erased is no failure, and is not reported here.
+   */
+  default void failed(Job job, Throwable cause) {}
+
   default void finished(Job job, Job.Result result) {}
 }

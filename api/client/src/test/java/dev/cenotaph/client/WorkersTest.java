@@ -10,11 +10,17 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Handler;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 class WorkersTest {
   private final FakeCluster cluster = new FakeCluster();
   private final Map<Long, Job.Result> results = new ConcurrentHashMap<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private FakeRows queue;
   private FakeRows ledger;
   private CenotaphClient client;
@@ -83,6 +90,7 @@ class WorkersTest {
   void anErasedSubjectsJobIsDroppedAndAcknowledged() {
     ledger.script = write -> write.refuse(Reason.ERASED, false);
     assertThat(runOneJob(this::writeResult)).isEqualTo(Job.Result.DROPPED);
+    assertThat(failures).isEmpty();
     assertThat(ledger.writes).hasSize(1);
     assertThat(queue.acked).containsExactly(1L);
   }
@@ -103,7 +111,35 @@ class WorkersTest {
           throw new IllegalStateException("broken");
         };
     assertThat(runOneJob(broken)).isEqualTo(Job.Result.FAILED);
+    assertThat(failures).map(Throwable::getMessage).containsExactly("broken");
     assertThat(queue.acked).isEmpty();
+  }
+
+  @Test
+  void aHandlersExceptionIsLoggedAndGivenToTheListenerEvenIfItsJobIsDropped() {
+    List<Throwable> logged = new CopyOnWriteArrayList<>();
+    Handler log =
+        new StreamHandler() {
+          @Override
+          public synchronized void publish(LogRecord entry) {
+            logged.add(entry.getThrown());
+          }
+        };
+    // These tests have no SLF4J provider, like many a small app.
+    Logger logger = Logger.getLogger(ShardWorker.class.getName());
+    logger.addHandler(log);
+    ledger.script = write -> write.refuse(Reason.ERASED, false);
+    RuntimeException bug = new IllegalStateException("broken");
+    Job.Result result =
+        runOneJob(
+            job ->
+                writeResult(job)
+                    .exceptionallyCompose(refused -> CompletableFuture.failedFuture(bug)));
+    logger.removeHandler(log);
+
+    assertThat(result).isEqualTo(Job.Result.DROPPED);
+    assertThat(failures).containsExactly(bug);
+    assertThat(logged).containsExactly(bug);
   }
 
   @Test
@@ -132,6 +168,11 @@ class WorkersTest {
   private Workers start(int concurrency, Workers.Handler handler) {
     WorkerListener listener =
         new WorkerListener() {
+          @Override
+          public void failed(Job job, Throwable cause) {
+            failures.add(cause);
+          }
+
           @Override
           public void finished(Job job, Job.Result result) {
             results.put(job.id(), result);
