@@ -1,9 +1,12 @@
 package dev.cenotaph.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.base.Suppliers;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -82,7 +85,9 @@ final class FrameChannel extends ManagedChannel {
     synchronized (this) {
       last = link;
     }
-    return grpc.awaitTermination(timeout, unit) && (last == null || last.awaitGone(timeout, unit));
+    Deadline deadline = Deadline.after(timeout, unit);
+    return grpc.awaitTermination(timeout, unit)
+        && (last == null || last.awaitGone(deadline.timeRemaining(NANOSECONDS), NANOSECONDS));
   }
 
   @Override
