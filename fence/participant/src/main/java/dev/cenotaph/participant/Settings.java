@@ -14,5 +14,9 @@ import java.time.Duration;
 public record Settings(
     Duration deadline, Duration barrierInterval, long memoryBytes, long spoolBytes) {
   public static final Settings DEFAULT =
-      new Settings(Duration.ofSeconds(10), Duration.ofMillis(2), 192L << 20, 256L << 20);
+      new Settings(
+          Duration.ofSeconds(10),
+          Duration.ofMillis(2),
+          Math.min(192L << 20, Runtime.getRuntime().maxMemory() / 3),
+          256L << 20);
 }

@@ -32,14 +32,13 @@ public final class CsvRoutes implements Consumer<Routes> {
   }
 
   private void read(Context context) throws IOException {
+    // The file comes first, so that a slow sender keeps no one else out.
+    byte[] file = Bodies.bytes(context, FILE_BYTES);
     if (!reading.tryAcquire()) {
       throw new Problem(429, "This node is reading another file; try again in a moment");
     }
     try {
-      Bodies.write(
-          context,
-          SubjectFile.parse(
-              Bodies.bytes(context, FILE_BYTES), FILE_LINES, context.queryParam("column")));
+      Bodies.write(context, SubjectFile.parse(file, FILE_LINES, context.queryParam("column")));
     } finally {
       reading.release();
     }

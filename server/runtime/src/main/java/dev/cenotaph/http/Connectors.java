@@ -32,11 +32,12 @@ final class Connectors {
 
   private Connectors() {}
 
-  static ServerConnector create(NodeConfig config, Server server, HttpConfiguration http) {
+  static ServerConnector create(
+      NodeConfig config, Server server, HttpConfiguration http, AcceptedSockets sockets) {
     http.setUriCompliance(IDS_AS_TEXT);
     // The cache would otherwise hand back an earlier token that differs only in letter case.
     http.setHeaderCacheCaseSensitive(true);
-    // With no acceptor thread, Jetty closes the port for good on reaching the connection limit.
+    // Accepting has its own thread, because at the limit it waits for other sockets to close.
     ServerConnector connector =
         new ServerConnector(
             server,
@@ -44,6 +45,8 @@ final class Connectors {
             /* selectors= */ 1,
             AbstractConnectionFactory.getFactories(
                 config.tls() == null ? null : tls(config.tls()), new HttpConnectionFactory(http)));
+    connector.addEventListener(sockets);
+    connector.getSelectorManager().addEventListener(sockets);
     connector.setHost(config.bind());
     connector.setPort(port(config));
     connector.setAcceptQueueSize(ACCEPT_BACKLOG);

@@ -1,6 +1,7 @@
 package dev.cenotaph.http;
 
 import com.google.common.base.Throwables;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.config.Role;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -11,23 +12,26 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** A node's HTTP server: its own routes, {@code /readyz} and {@code /metrics}. */
 public final class HttpServer implements AutoCloseable {
-  private static final int MIN_THREADS = 2;
-  private static final int MAX_THREADS = 256;
-  private static final int IDLE_THREAD_MS = 10_000;
+  static final String READY_PATH = "/readyz";
 
-  /** This bounds Jetty's queue of jobs. Further connections wait in the kernel's backlog. */
-  private static final int MAX_CONNECTIONS = 4096;
+  private static final int MIN_THREADS = 2;
+
+  /** The threads beyond those that may block serve Jetty, {@code /readyz} and short answers. */
+  private static final int MAX_THREADS = Admission.HANDLER_THREADS + Admission.SENDER_THREADS + 32;
+
+  private static final int IDLE_THREAD_MS = 10_000;
 
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Javalin javalin;
+  private final Admission admission;
 
-  private HttpServer(Javalin javalin) {
+  private HttpServer(Javalin javalin, Admission admission) {
+    this.admission = admission;
     this.javalin = javalin;
   }
 
@@ -38,20 +42,24 @@ public final class HttpServer implements AutoCloseable {
    */
   public static HttpServer start(Node node, BooleanSupplier serving, Consumer<Routes> api)
       throws IOException {
-    return start(node, serving, api, MAX_CONNECTIONS);
+    return start(node, serving, api, Capacity.ofProcess());
   }
 
-  static HttpServer start(
-      Node node, BooleanSupplier serving, Consumer<Routes> api, int maxConnections)
+  public static HttpServer start(
+      Node node, BooleanSupplier serving, Consumer<Routes> api, Capacity capacity)
       throws IOException {
+    AcceptedSockets sockets = new AcceptedSockets(capacity.connections());
+    Admission admission = new Admission(node.grants(), sockets, capacity);
+    CapacityMeters.bind(admission.pools(), node.meters());
     Javalin javalin =
         Javalin.create(
             config -> {
-              tune(config, node, maxConnections);
+              tune(config, node, sockets);
+              config.jetty.modifyServer(server -> server.insertHandler(admission));
               Routes routes = new Routes(config.routes, node.grants());
               Problems.install(config, routes);
-              config.routes.get("/readyz", context -> readiness(context, node, serving));
-              config.routes.head("/readyz", context -> readiness(context, node, serving));
+              config.routes.get(READY_PATH, context -> readiness(context, node, serving));
+              config.routes.head(READY_PATH, context -> readiness(context, node, serving));
               routes.get(
                   "/metrics",
                   context -> context.contentType(PROMETHEUS_TEXT).result(node.meters().scrape()),
@@ -61,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
               api.accept(routes);
             });
     try {
-      return new HttpServer(javalin.start());
+      return new HttpServer(javalin.start(), admission);
     } catch (JavalinException e) {
       throw new IOException(
           "Cannot listen on %s:%d: %s"
@@ -73,7 +81,7 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private static void tune(JavalinConfig config, Node node, int maxConnections) {
+  private static void tune(JavalinConfig config, Node node, AcceptedSockets sockets) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
@@ -83,9 +91,8 @@ public final class HttpServer implements AutoCloseable {
     threads.setName("http");
     threads.setReservedThreads(1);
     config.jetty.threadPool = threads;
-    config.jetty.addConnector((server, http) -> Connectors.create(node.config(), server, http));
-    config.jetty.modifyServer(
-        server -> server.addBean(new NetworkConnectionLimit(maxConnections, server)));
+    config.jetty.addConnector(
+        (server, http) -> Connectors.create(node.config(), server, http, sockets));
     config.jetty.modifyServletContextHandler(
         context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
   }
@@ -106,6 +113,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+    admission.drain();
     javalin.stop();
   }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.http;
 
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.protocol.capacity.OverloadedException;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -25,11 +26,23 @@ final class Problems {
 
   static void install(JavalinConfig javalin, Routes routes) {
     routes.explain(Problem.class, problem -> problem);
+    routes.explain(OverloadedException.class, Problems::overloaded);
     routes.explain(IllegalArgumentException.class, e -> new Problem(400, e.getMessage()));
     javalin.routes.exception(HttpResponseException.class, Problems::answerForJavalin);
     javalin.routes.exception(Exception.class, Problems::answerUnexpected);
     javalin.router.javaLangErrorHandler((response, e) -> Fatal.halt("An HTTP call failed", e));
     javalin.jetty.modifyServer(server -> server.setErrorHandler(Problems::answerForJetty));
+  }
+
+  static Problem overloaded(OverloadedException e) {
+    return new Problem(429, e.getMessage()).with("reason", "overloaded");
+  }
+
+  /** Answers beneath Javalin. */
+  static void write(Response response, Problem problem, Callback done) {
+    response.setStatus(problem.status());
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.CONTENT_TYPE);
+    response.write(true, ByteBuffer.wrap(problem.toJson()), done);
   }
 
   static void answer(Context context, Problem problem) {
@@ -66,8 +79,7 @@ final class Problems {
     Problem problem =
         new Problem(
             response.getStatus(), (String) request.getAttribute(ErrorHandler.ERROR_MESSAGE));
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.CONTENT_TYPE);
-    response.write(true, ByteBuffer.wrap(problem.toJson()), done);
+    write(response, problem, done);
     return true;
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -90,7 +91,9 @@ class HttpServerTest {
 
   @Test
   void thePortStaysOpenWhileConnectionsComeAndGoAtTheLimit() throws IOException {
-    try (HttpServer full = HttpServer.start(node(0), () -> true, routes -> {}, 8)) {
+    Capacity sixtyFourConnections = Capacity.of(1 << 30, 128);
+    try (HttpServer full =
+        HttpServer.start(node(0), () -> true, routes -> {}, sixtyFourConnections)) {
       Deque<Socket> open = new ArrayDeque<>();
       for (int i = 0; i < 2000; i++) {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), full.port());

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One store node, as its APIs see it. Any thread may call, and no call blocks unless it says so.
@@ -43,8 +44,11 @@ public interface Store {
   /**
    * Hands out a queue's jobs, waiting up to {@code wait} if there is none. Cancelling the future
    * ends the wait.
+   *
+   * @param hasRoom asked just before jobs would be taken. If it says no, the wait ends with none.
    */
-  CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait);
+  CompletableFuture<List<StoredRow>> take(
+      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom);
 
   /**
    * Finishes jobs durably. A job that is no longer in the queue is not an error.

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,12 +115,13 @@ public final class StoreNode implements Store, Closeable {
   }
 
   @Override
-  public CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+  public CompletableFuture<List<StoredRow>> take(
+      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
     if (spec.kind() != StoreKind.QUEUE || spec.primary() != null) {
       return noQueue();
     }
     String loss = duty.loss();
-    return loss == null ? duty.session().take(max, visibility, wait) : out(loss);
+    return loss == null ? duty.session().take(max, visibility, wait, hasRoom) : out(loss);
   }
 
   @Override

@@ -135,7 +135,7 @@ class AcksTest {
   }
 
   private static List<Long> take(TestNode node, int max, Duration visibility) throws Exception {
-    return ids(node.store().take(max, visibility, Duration.ZERO).get());
+    return ids(node.store().take(max, visibility, Duration.ZERO, () -> true).get());
   }
 
   private static List<Long> ids(List<StoredRow> jobs) {

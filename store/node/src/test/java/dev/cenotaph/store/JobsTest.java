@@ -35,20 +35,30 @@ class JobsTest {
 
   @Test
   void waitingTakersEachGetAJobAndACancelledOneGetsNone() throws Exception {
-    node.store().take(1, LONG, LONG).cancel(false);
+    node.store().take(1, LONG, LONG, () -> true).cancel(false);
     List<CompletableFuture<List<StoredRow>>> takers =
-        Stream.generate(() -> node.store().take(1, LONG, LONG)).limit(50).toList();
+        Stream.generate(() -> node.store().take(1, LONG, LONG, () -> true)).limit(50).toList();
     node.put("ann", 0, 50);
     assertThat(takers.stream().flatMap(taker -> taker.join().stream()).map(StoredRow::key))
         .containsExactlyInAnyOrderElementsOf(keys(0, 50));
-    assertThat(node.store().take(1, LONG, Duration.ofMillis(100)).get()).isEmpty();
+    assertThat(node.store().take(1, LONG, Duration.ofMillis(100), () -> true).get()).isEmpty();
+  }
+
+  @Test
+  void aTakerWithNoRoomLeavesTheJobUndelivered() throws Exception {
+    node.put("ann", 0, 1);
+    assertThat(node.store().take(1, LONG, LONG, () -> false).get()).isEmpty();
+    assertThat(node.store().take(1, LONG, LONG, () -> true).get())
+        .extracting(StoredRow::deliveries)
+        .containsExactly(1);
   }
 
   @Test
   void aWaitingTakerGetsAJobWhoseVisibilityRunsOut() throws Exception {
     node.put("ann", 0, 1);
-    assertThat(node.store().take(1, Duration.ofMillis(200), Duration.ZERO).get()).hasSize(1);
-    assertThat(node.store().take(1, LONG, LONG).get())
+    assertThat(node.store().take(1, Duration.ofMillis(200), Duration.ZERO, () -> true).get())
+        .hasSize(1);
+    assertThat(node.store().take(1, LONG, LONG, () -> true).get())
         .extracting(StoredRow::deliveries)
         .containsExactly(2);
   }
@@ -56,7 +66,7 @@ class JobsTest {
   @Test
   void anAckOutlivesTheDataFolderAndCannotNameAJobYetToCome() throws Exception {
     node.put("ann", 0, 2);
-    StoredRow first = node.store().take(1, LONG, Duration.ZERO).get().get(0);
+    StoredRow first = node.store().take(1, LONG, Duration.ZERO, () -> true).get().get(0);
     assertThat(node.store().ack(List.of(first.offset(), 4L)).get()).containsExactly(4L);
     node.put("bob", 0, 1);
     node.put("ann", 2, 3);
@@ -65,7 +75,7 @@ class JobsTest {
     node.erased.add("bob");
     TestNode.delete(node.layout().data());
     node.serve(NO_TRIMMING);
-    assertThat(node.store().take(10, LONG, Duration.ZERO).get())
+    assertThat(node.store().take(10, LONG, Duration.ZERO, () -> true).get())
         .extracting(StoredRow::key)
         .isEqualTo(keys(1, 3));
   }

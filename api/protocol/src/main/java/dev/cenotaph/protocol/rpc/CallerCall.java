@@ -1,12 +1,12 @@
 package dev.cenotaph.protocol.rpc;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cenotaph.protocol.Limits;
 import io.grpc.ClientCall;
 import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,7 @@ final class CallerCall<Q, R> extends ClientCall<Q, R> {
     abort(Status.CANCELLED.withDescription(why).withCause(cause));
   }
 
-  void received(Frame frame) throws InvalidProtocolBufferException {
+  void received(Frame frame) throws IOException {
     if (frame.kind != Frame.Kind.END) {
       listener.onMessage(frame.message(method.getResponseMarshaller()));
     }

@@ -1,7 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -14,6 +13,7 @@ import io.grpc.netty.shaded.io.netty.channel.epoll.EpollChannelOption;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +98,7 @@ final class CallerLink extends FrameLink {
   }
 
   @Override
-  void received(Frame frame) throws InvalidProtocolBufferException {
+  void received(Frame frame) throws IOException {
     silentIntervals = 0;
     CallerCall<?, ?> call = calls.get(frame.call);
     if (call != null) {

@@ -46,6 +46,10 @@ public final class Callers implements ServerInterceptor {
     return caller;
   }
 
+  static Grant current() {
+    return CALLER.get();
+  }
+
   /** Like {@link #require}, for a call that only an authority node may make. Gives its name. */
   public static String requireAuthority(ClusterMap cluster) {
     String caller = require(Role.NODE).name();

@@ -3,7 +3,6 @@ package dev.cenotaph.protocol.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -98,7 +97,10 @@ final class Frame {
     return Status.fromCodeValue(code).withDescription(text.isEmpty() ? null : text);
   }
 
-  <T> T message(MethodDescriptor.Marshaller<T> type) throws InvalidProtocolBufferException {
+  <T> T message(MethodDescriptor.Marshaller<T> type) throws IOException {
+    if (type instanceof CheckedRequests<T> checked) {
+      return checked.parse(message);
+    }
     var typed = (MethodDescriptor.PrototypeMarshaller<T>) type;
     MessageLite prototype = (MessageLite) Objects.requireNonNull(typed.getMessagePrototype());
     return typed.getMessageClass().cast(prototype.getParserForType().parseFrom(message));

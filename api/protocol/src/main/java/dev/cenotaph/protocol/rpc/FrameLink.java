@@ -1,6 +1,5 @@
 package dev.cenotaph.protocol.rpc;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cenotaph.protocol.Limits;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.SimpleChannelInboundHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.grpc.netty.shaded.io.netty.handler.codec.TooLongFrameException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -25,6 +25,7 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   final EventLoop loop;
   private final AtomicLong unsentBytes = new AtomicLong();
+  private final Splitter splitter = new Splitter();
   private final Runnable drain = this::drain;
   private volatile @Nullable Channel open;
 
@@ -37,7 +38,7 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Throwing closes the connection. */
-  abstract void received(Frame frame) throws InvalidProtocolBufferException;
+  abstract void received(Frame frame) throws IOException;
 
   /** {@link #hasRoom} has just become true. */
   abstract void gainedRoom();
@@ -45,8 +46,20 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
   /** Called once. */
   abstract void closed(@Nullable Throwable cause);
 
+  /** The socket has taken this many more bytes. */
+  void wrote(int bytes) {}
+
   void attach(Channel channel) {
-    channel.pipeline().addLast(new Splitter(), this);
+    channel.pipeline().addLast(splitter, this);
+  }
+
+  /** What has arrived of the next frame. On the network thread. */
+  int unfinishedBytes() {
+    return splitter.heldBytes();
+  }
+
+  long unsentBytes() {
+    return unsentBytes.get();
   }
 
   /** The longest frame to accept next. At 0, whatever arrives is dropped. */
@@ -110,8 +123,7 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes)
-      throws InvalidProtocolBufferException {
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
     if (!isClosed()) {
       received(new Frame(bytes));
     }
@@ -137,13 +149,17 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
       frames = outbox;
       outbox = new ArrayList<>();
     }
-    ByteBuf buffer = channel.alloc().ioBuffer(frames.get(0).length);
+    ByteBuf buffer = channel.alloc().ioBuffer(Math.min(frames.get(0).length, ROOM_BYTES));
     for (byte[] frame : frames) {
-      if (buffer.readableBytes() >= ROOM_BYTES) {
-        write(channel, buffer);
-        buffer = channel.alloc().ioBuffer(frame.length);
+      // A long frame goes in parts, so that a slow reader is seen to make progress.
+      for (int at = 0; at < frame.length; at += ROOM_BYTES) {
+        int length = Math.min(frame.length - at, ROOM_BYTES);
+        if (buffer.readableBytes() >= ROOM_BYTES) {
+          write(channel, buffer);
+          buffer = channel.alloc().ioBuffer(length);
+        }
+        buffer.writeBytes(frame, at, length);
       }
-      buffer.writeBytes(frame);
     }
     write(channel, buffer);
     channel.flush();
@@ -158,7 +174,10 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
               long left = unsentBytes.addAndGet(-bytes);
               if (!written.isSuccess()) {
                 later(() -> close(channel, written.cause()));
-              } else if (left < ROOM_BYTES && left + bytes >= ROOM_BYTES) {
+                return;
+              }
+              wrote(bytes);
+              if (left < ROOM_BYTES && left + bytes >= ROOM_BYTES) {
                 later(this::gainedRoom);
               }
             });
@@ -167,6 +186,10 @@ abstract class FrameLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final class Splitter extends LengthFieldBasedFrameDecoder {
     Splitter() {
       super(LONGEST_FRAME, 0, Frame.LENGTH_BYTES, 0, Frame.LENGTH_BYTES);
+    }
+
+    int heldBytes() {
+      return actualReadableBytes();
     }
 
     @Override

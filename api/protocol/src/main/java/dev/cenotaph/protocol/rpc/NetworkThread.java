@@ -33,6 +33,12 @@ public final class NetworkThread {
   /** Netty's default number of threads. Each starts when it is first used. */
   private static final EventLoopGroup SHARED = group("frames", 0);
 
+  /** Serves gRPC's port, whose long transfers would otherwise delay the frames. */
+  static final EventLoopGroup GRPC = group("grpc", 0);
+
+  /** Accepts connections, for which it may have to wait. */
+  static final EventLoopGroup ACCEPTOR = group("accept", 1);
+
   private final EventLoopGroup group;
 
   public NetworkThread(String name) {

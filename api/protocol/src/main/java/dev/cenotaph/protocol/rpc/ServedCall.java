@@ -2,13 +2,14 @@ package dev.cenotaph.protocol.rpc;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.logging.Level;
@@ -47,9 +48,12 @@ final class ServedCall<Q, R> extends ServerCall<Q, R> {
     gainedRoom();
   }
 
-  void received(Frame frame) throws InvalidProtocolBufferException {
+  void received(Frame frame) throws IOException {
     if (frame.kind == Frame.Kind.CANCEL) {
       cancel();
+      return;
+    }
+    if (closed) {
       return;
     }
     checkState(!halfClosed, "The caller had said that it would send no more");
@@ -59,6 +63,10 @@ final class ServedCall<Q, R> extends ServerCall<Q, R> {
     halfClosed = frame.kind == Frame.Kind.REQUEST || frame.kind == Frame.Kind.END;
     halfCloseOwed = halfClosed;
     deliver();
+  }
+
+  long untakenBytes() {
+    return untaken.stream().mapToLong(request -> ((MessageLite) request).getSerializedSize()).sum();
   }
 
   void gainedRoom() {
@@ -110,7 +118,9 @@ final class ServedCall<Q, R> extends ServerCall<Q, R> {
         status.isOk() && onlyReply != null
             ? Frame.encode(id, Frame.Kind.REPLY, onlyReply)
             : Frame.end(id, status));
-    link.later(() -> finish(listener::onComplete));
+    onlyReply = null;
+    // As with gRPC, a call is complete only when its replies have left.
+    link.later(() -> link.afterSending(() -> finish(listener::onComplete)));
   }
 
   @Override

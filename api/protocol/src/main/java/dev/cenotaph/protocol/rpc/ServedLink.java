@@ -2,7 +2,9 @@ package dev.cenotaph.protocol.rpc;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.cenotaph.protocol.capacity.ClientConnection;
+import dev.cenotaph.protocol.capacity.ResourcePool;
+import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
@@ -10,7 +12,11 @@ import io.grpc.Metadata;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,20 +34,33 @@ final class ServedLink extends FrameLink {
   private static final int MAX_CALLS = 32_768;
   private static final int HELLO_WITHIN_S = 120;
 
+  private record AfterSending(long writtenBytes, Runnable step) {}
+
   private final Channel channel;
+  private final ClientConnection connection;
+  private final BufferCount buffers;
+  private final Deque<AfterSending> afterSending = new ArrayDeque<>();
   private final Grants grants;
   private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Map<Integer, ServedCall<?, ?>> calls = new HashMap<>();
   private final Set<ServedCall<?, ?>> pausedFor = new HashSet<>();
   private final Metadata headers = new Metadata();
   private final Future<?> helloDue;
-  private Attributes attributes = Attributes.EMPTY;
+  private Attributes attributes;
+  private long writtenBytes;
   private boolean greeted;
   private boolean turnedAway;
 
-  ServedLink(Channel channel, Grants grants, Map<String, ServerMethodDefinition<?, ?>> methods) {
+  ServedLink(
+      Channel channel,
+      Grants grants,
+      Map<String, ServerMethodDefinition<?, ?>> methods,
+      ResourcePool pool) {
     super(channel.eventLoop());
     this.channel = channel;
+    connection = channel.attr(Sockets.OF_SOCKET).get();
+    buffers = new BufferCount(pool, connection);
+    attributes = Attributes.newBuilder().set(Sockets.OF_CALL, connection).build();
     this.grants = grants;
     this.methods = methods;
     helloDue = loop.schedule(() -> close(channel, null), HELLO_WITHIN_S, TimeUnit.SECONDS);
@@ -59,7 +78,34 @@ final class ServedLink extends FrameLink {
   void pauseFor(ServedCall<?, ?> call, boolean behind) {
     if (behind ? pausedFor.add(call) : !pausedFor.isEmpty() && pausedFor.remove(call)) {
       pace();
+      countBuffers();
     }
+  }
+
+  /** Runs the step once the socket has taken all that has been sent. On the network thread. */
+  void afterSending(Runnable step) {
+    long unsent = unsentBytes();
+    if (unsent == 0) {
+      step.run();
+    } else {
+      afterSending.add(new AfterSending(writtenBytes + unsent, step));
+    }
+  }
+
+  @Override
+  void wrote(int bytes) {
+    writtenBytes += bytes;
+    if (!connection.isTrusted()) {
+      connection.moved(bytes);
+    }
+    while (!afterSending.isEmpty() && afterSending.element().writtenBytes <= writtenBytes) {
+      later(afterSending.remove().step);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    countBuffers();
   }
 
   /** A caller with no token gets no memory here. */
@@ -72,7 +118,7 @@ final class ServedLink extends FrameLink {
   }
 
   @Override
-  void received(Frame frame) throws InvalidProtocolBufferException {
+  void received(Frame frame) throws IOException {
     if (!greeted) {
       greet(frame);
       return;
@@ -98,6 +144,7 @@ final class ServedLink extends FrameLink {
   @Override
   void closed(@Nullable Throwable cause) {
     helloDue.cancel(false);
+    buffers.close();
     List.copyOf(calls.values()).forEach(ServedCall::cancel);
   }
 
@@ -108,17 +155,19 @@ final class ServedLink extends FrameLink {
       turnAway(Status.UNIMPLEMENTED.withDescription(why));
       return;
     }
-    if (grants.authenticate(hello.text).isEmpty()) {
+    Grant caller = grants.authenticate(hello.text).orElse(null);
+    if (caller == null) {
       turnAway(Callers.NO_TOKEN);
       return;
     }
     greeted = true;
+    connection.identify(caller.name());
     helloDue.cancel(false);
     headers.put(Callers.AUTHORIZATION, hello.text);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       attributes =
-          Attributes.newBuilder()
+          attributes.toBuilder()
               .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, tls.engine().getSession())
               .build();
     }
@@ -145,6 +194,14 @@ final class ServedLink extends FrameLink {
       calls.put(frame.call, call);
       call.start(headers);
     }
+  }
+
+  private void countBuffers() {
+    long bytes = isClosed() ? 0 : unfinishedBytes();
+    for (ServedCall<?, ?> call : pausedFor) {
+      bytes += call.untakenBytes();
+    }
+    buffers.set(bytes);
   }
 
   private void pace() {

@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.rpc;
 
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Tls;
@@ -25,7 +26,15 @@ public final class Servers {
 
   public static Server start(NodeConfig config, Grants grants, List<BindableService> services)
       throws IOException {
+    return start(config, grants, services, Capacity.ofProcess());
+  }
+
+  public static Server start(
+      NodeConfig config, Grants grants, List<BindableService> services, Capacity capacity)
+      throws IOException {
     grants.awaitCurrent();
+    Sockets sockets = new Sockets(capacity.connections());
+    GrpcBuffers buffers = new GrpcBuffers(capacity.buffers());
     InetSocketAddress rpc = local(config, config.self().rpc());
     Tls own = config.tls();
     TlsContexts tls = own == null ? null : TlsContexts.ofServer(own);
@@ -35,6 +44,9 @@ public final class Servers {
             : NettySslContextServerCredentials.create(tls.grpc());
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(rpc, credentials)
+            .bossEventLoopGroup(NetworkThread.ACCEPTOR)
+            .workerEventLoopGroup(NetworkThread.GRPC)
+            .channelFactory(sockets.listeners(buffers::accepted))
             .directExecutor()
             .flowControlWindow(Channels.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
@@ -42,30 +54,33 @@ public final class Servers {
             // By default a caller whose machine has died keeps its uploads and feeds for two hours.
             .keepAliveTime(3L * Channels.KEEPALIVE_S, TimeUnit.SECONDS)
             .permitKeepAliveTime(Channels.KEEPALIVE_S / 2, TimeUnit.SECONDS);
+    buffers.addTo(builder);
     for (BindableService service : services) {
       // On the services rather than the server, so that the frames port has them too.
       builder.addService(
-          ServerInterceptors.intercept(service, new StatusErrors(), new Callers(grants)));
+          ServerInterceptors.intercept(
+              CheckedRequests.of(service.bindService()),
+              new StatusErrors(),
+              new CallCosts(capacity),
+              new Callers(grants)));
     }
-    Server grpc = listen(builder.build(), rpc);
-    if (config.self().frames() == null) {
-      return grpc;
-    }
-    InetSocketAddress frames = local(config, config.self().frames());
-    return listen(new FrameServer(grpc, grants, frames, tls == null ? null : tls.frames()), frames);
-  }
-
-  private static InetSocketAddress local(NodeConfig config, String advertised) {
-    return new InetSocketAddress(config.bind(), HostAndPort.fromString(advertised).getPort());
-  }
-
-  private static Server listen(Server server, InetSocketAddress at) throws IOException {
+    RpcServer server = new RpcServer(builder.build(), sockets);
+    InetSocketAddress at = rpc;
     try {
-      return server.start();
+      server.start();
+      if (config.self().frames() != null) {
+        at = local(config, config.self().frames());
+        server.serveFrames(at, grants, tls == null ? null : tls.frames(), capacity.buffers());
+      }
+      return server;
     } catch (IOException e) {
       throw new IOException(
           "Cannot listen on " + at.getHostString() + ":" + at.getPort() + "; is the port in use?",
           e);
     }
+  }
+
+  private static InetSocketAddress local(NodeConfig config, String advertised) {
+    return new InetSocketAddress(config.bind(), HostAndPort.fromString(advertised).getPort());
   }
 }

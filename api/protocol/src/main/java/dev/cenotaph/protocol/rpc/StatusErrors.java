@@ -35,6 +35,7 @@ final class StatusErrors implements ServerInterceptor {
   private static final class Guarded<Q> extends SimpleForwardingServerCallListener<Q> {
     private final ServerCall<Q, ?> call;
     private boolean closed;
+    private boolean cancelled;
 
     Guarded(ServerCall<Q, ?> call, ServerCall.Listener<Q> listener) {
       super(listener);
@@ -43,7 +44,28 @@ final class StatusErrors implements ServerInterceptor {
 
     @Override
     public void onMessage(Q message) {
+      if (!closed && CheckedRequests.isRefused(call.getMethodDescriptor(), message)) {
+        // The handler has not seen the request, and must let go of the call all the same.
+        onCancel();
+        closed = true;
+        call.close(CheckedRequests.REFUSED, new Metadata());
+      }
       guard(() -> delegate().onMessage(message));
+    }
+
+    @Override
+    public void onCancel() {
+      if (!cancelled) {
+        cancelled = true;
+        super.onCancel();
+      }
+    }
+
+    @Override
+    public void onComplete() {
+      if (!cancelled) {
+        super.onComplete();
+      }
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
@@ -15,6 +16,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** What the routes share: reading parameters, waiting for answers and writing times. */
 public final class Calls {
   static final Role[] READERS = {Role.OPERATOR, Role.AUDITOR};
+
+  /** Roughly what an erasure with a dozen stores occupies, as objects and then as JSON. */
+  private static final int ITEM_BYTES = 6 << 10;
 
   private Calls() {}
 
@@ -71,6 +76,11 @@ public final class Calls {
           name,
           known);
     }
+  }
+
+  /** For a handler that answers with a page of up to {@link #limit} items. */
+  public static Handler paged(Handler list) {
+    return context -> Exchange.costing((long) limit(context) * ITEM_BYTES, list).handle(context);
   }
 
   public static int limit(Context context) {

@@ -74,7 +74,7 @@ final class ErasureRoutes {
     ErasureListing listing = new ErasureListing(controls);
     routes.post("/v1/erasures", this::erase, Role.OPERATOR);
     routes.post("/v1/erasures/batch", this::eraseBatch, Role.OPERATOR);
-    routes.get("/v1/erasures", listing::list, Calls.READERS);
+    routes.get("/v1/erasures", Calls.paged(listing::list), Calls.READERS);
     routes.get("/v1/erasures/counts", listing::count, Calls.READERS);
     routes.get(
         "/v1/erasures/{id}", context -> Bodies.write(context, named(context)), Calls.READERS);

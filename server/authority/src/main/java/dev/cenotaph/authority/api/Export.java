@@ -5,6 +5,7 @@ import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
@@ -32,6 +33,9 @@ import java.util.concurrent.Semaphore;
 final class Export implements Handler {
   private static final int MAX_AT_ONCE = 16;
 
+  /** An export holds one of a store's pages at a time. */
+  private static final int PAGE_BYTES = 5 << 20;
+
   private final Authority authority;
   private final RegisteredStores stores;
   private final AuditLog audit;
@@ -44,10 +48,15 @@ final class Export implements Handler {
   }
 
   @Override
-  public void handle(Context context) throws IOException, InterruptedException {
+  public void handle(Context context) throws Exception {
+    Exchange.costing(PAGE_BYTES, this::export).handle(context);
+  }
+
+  private void export(Context context) throws IOException, InterruptedException {
     String subject = Calls.subject(context);
     if (!running.tryAcquire()) {
-      throw new Problem(429, "This node is already running " + MAX_AT_ONCE + " exports");
+      throw Exchange.of(context)
+          .tooMany("This node is already running " + MAX_AT_ONCE + " exports");
     }
     try {
       SubjectState before = Calls.await(authority.subject(subject));

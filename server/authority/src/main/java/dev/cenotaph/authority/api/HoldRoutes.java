@@ -43,7 +43,7 @@ final class HoldRoutes {
 
   void addTo(Routes routes) {
     routes.post("/v1/holds", this::place, Role.OPERATOR);
-    routes.get("/v1/holds", this::list, Calls.READERS);
+    routes.get("/v1/holds", Calls.paged(this::list), Calls.READERS);
     routes.get("/v1/holds/counts", this::counts, Calls.READERS);
     routes.get(
         "/v1/holds/{id}", context -> Bodies.write(context, find(id(context))), Calls.READERS);

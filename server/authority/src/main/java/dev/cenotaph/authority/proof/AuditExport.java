@@ -10,7 +10,7 @@ import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.Notes;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck.Point;
@@ -30,6 +30,9 @@ final class AuditExport implements Handler {
   private static final int MAX_AT_ONCE = 4;
   private static final int PIECE_ENTRIES = 5000;
 
+  /** Roughly the pieces that are rendered ahead. */
+  private static final int HELD_BYTES = 16 << 20;
+
   private record Header(
       String cluster, String by, @Nullable String at, Point after, long checkpoint, String hash) {}
 
@@ -47,7 +50,11 @@ final class AuditExport implements Handler {
   }
 
   @Override
-  public void handle(Context context) throws IOException {
+  public void handle(Context context) throws Exception {
+    Exchange.costing(HELD_BYTES, this::export).handle(context);
+  }
+
+  private void export(Context context) throws IOException {
     Calls.allowParameters(context, "after");
     Long after = Longs.tryParse(Objects.requireNonNullElse(context.queryParam("after"), "0"));
     trail.catchUp();
@@ -57,7 +64,8 @@ final class AuditExport implements Handler {
         "\"after\" must be a checkpoint's number, from 0 to %s",
         newest);
     if (!running.tryAcquire()) {
-      throw new Problem(429, "This node is already running " + MAX_AT_ONCE + " audit exports");
+      throw Exchange.of(context)
+          .tooMany("This node is already running " + MAX_AT_ONCE + " audit exports");
     }
     try {
       export(context, after == 0 ? Checkpoint.getDefaultInstance() : checkpointAfter(after - 1));

@@ -54,7 +54,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   @Override
   public void accept(Routes routes) {
     Role[] readers = {Role.OPERATOR, Role.AUDITOR};
-    routes.get("/v1/audit", new AuditSearch(trail), readers);
+    routes.get("/v1/audit", Calls.paged(new AuditSearch(trail)), readers);
     routes.get("/v1/audit/export", new AuditExport(clusterId, trail, keys, notary), readers);
     routes.get("/v1/audit/checkpoint", this::checkpoint, readers);
     routes.get("/v1/public-key", this::publicKey, readers);

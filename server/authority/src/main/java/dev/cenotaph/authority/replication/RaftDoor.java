@@ -60,6 +60,7 @@ final class RaftDoor implements ServerInterceptor {
       call.close(Status.PERMISSION_DENIED.withDescription("Members' Raft only"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
+    RaftSockets.trust(call);
     if (!gate.polled()) {
       call.close(Status.UNAVAILABLE.withDescription("This member is starting"), new Metadata());
       return new ServerCall.Listener<>() {};

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.config.Tls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -49,7 +50,9 @@ final class RatisSettings {
   static Parameters parameters(Seat seat, ServerInterceptor door) throws IOException {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, types) -> builder.intercept(door));
+        parameters,
+        (builder, types) ->
+            new RaftSockets(Capacity.ofProcess().connections()).addTo(builder).intercept(door));
     Tls tls = seat.config().tls();
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, mutual(tls));

@@ -2,6 +2,7 @@ package dev.cenotaph.store.api;
 
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.capacity.OverloadedException;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.Refused;
@@ -112,6 +113,9 @@ enum Failure {
         case UNVERIFIED -> UNVERIFIED;
         case QUARANTINED -> QUARANTINED;
       };
+    }
+    if (cause instanceof OverloadedException) {
+      return OVERLOADED;
     }
     if (cause instanceof WrongShardException) {
       return WRONG_SHARD;

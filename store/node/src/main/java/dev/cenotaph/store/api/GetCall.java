@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * #steps}, which runs one task at a time off the network threads.
  */
 final class GetCall {
-  private static final int PIECE_BYTES = 256 << 10;
+  static final int PIECE_BYTES = 256 << 10;
 
   private final ServerCallStreamObserver<Row> client;
   private final Executor steps;

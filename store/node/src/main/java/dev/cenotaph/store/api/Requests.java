@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
-import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
@@ -77,11 +76,11 @@ record Requests(Store store, int shard, MeterRegistry meters) {
     return (engine, filter) -> engine.verifier().count(everyRow);
   }
 
-  CompletableFuture<List<StoredRow>> take(long max, Duration visibility, Duration wait) {
+  BoundedReads.Take take(long max, Duration visibility, Duration wait) {
     requireKind(StoreKind.QUEUE, "a queue");
     requireWithin("The visibility", visibility, MAX_VISIBILITY);
     requireWithin("The wait", wait, MAX_WAIT);
-    return store.take(rows(max, 1), visibility, wait);
+    return new BoundedReads.Take(rows(max, 1), visibility, wait);
   }
 
   CompletableFuture<List<Long>> ack(List<Long> jobIds) {

@@ -5,6 +5,7 @@ import static java.lang.Integer.toUnsignedLong;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.CallCosts;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.AckReply;
@@ -30,23 +31,21 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The gRPC API. Its methods run on network threads, and none blocks. */
 final class RowsService extends RowsGrpc.RowsImplBase {
-  private static final int MAX_UPLOADS = 128;
-
   private final Store store;
+  private final BoundedReads reads;
   private final Requests requests;
   private final Executor files;
   private final AtomicInteger writeStreams = new AtomicInteger();
-  private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
-  RowsService(Store store, Requests requests, Executor files) {
-    this.store = store;
+  RowsService(BoundedReads reads, Requests requests, Executor files) {
+    store = reads.store();
+    this.reads = reads;
     this.requests = requests;
     this.files = files;
   }
@@ -60,14 +59,16 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   @Override
   public StreamObserver<Mutation> upload(StreamObserver<WriteReply> client) {
     Callers.require(Role.WRITER);
-    return new UploadCall(requests, call(client), files, uploads);
+    return new UploadCall(requests, call(client), files, CallCosts.claim());
   }
 
   @Override
   public void get(GetRequest request, StreamObserver<Row> client) {
     Callers.require(Role.WRITER, Role.NODE);
     GetCall.serve(
-        start(() -> store.read(requests.get(request.getSubject(), request.getKey()))),
+        start(
+            () ->
+                reads.row(CallCosts.claim(), requests.get(request.getSubject(), request.getKey()))),
         call(client),
         files);
   }
@@ -99,7 +100,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.values());
     answer(
         client,
-        start(() -> requests.count(request.getSubject())),
+        reads.atGate(CallCosts.claim(), () -> requests.count(request.getSubject())),
         rows -> CountReply.newBuilder().setRows(rows).build());
   }
 
@@ -108,7 +109,8 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.values());
     answer(
         client,
-        start(() -> store.read(requests.countEach(request.getSubjectsList()))),
+        reads.atGate(
+            CallCosts.claim(), () -> store.read(requests.countEach(request.getSubjectsList()))),
         rows -> CountEachReply.newBuilder().addAllRows(Longs.asList(rows)).build());
   }
 
@@ -120,7 +122,12 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             ? Requests.DEFAULT_VISIBILITY
             : Duration.ofMillis(toUnsignedLong(request.getVisibilityMs()));
     Duration wait = Duration.ofMillis(toUnsignedLong(request.getWaitMs()));
-    var jobs = start(() -> requests.take(toUnsignedLong(request.getMax()), visibility, wait));
+    var jobs =
+        start(
+            () ->
+                reads.take(
+                    CallCosts.claim(),
+                    requests.take(toUnsignedLong(request.getMax()), visibility, wait)));
     call(client).setOnCancelHandler(() -> jobs.cancel(false));
     answer(client, jobs, Messages::jobs);
   }
@@ -136,7 +143,10 @@ final class RowsService extends RowsGrpc.RowsImplBase {
 
   private void page(StreamObserver<RowPage> client, Supplier<Store.Query<Page>> query) {
     Callers.require(Role.WRITER, Role.NODE);
-    answer(client, start(() -> store.read(Messages.page(query.get()))), page -> page);
+    answer(
+        client,
+        start(() -> reads.message(CallCosts.claim(), Messages.page(query.get()))),
+        page -> page);
   }
 
   private static <T, R> void answer(

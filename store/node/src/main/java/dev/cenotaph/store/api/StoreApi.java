@@ -3,6 +3,7 @@ package dev.cenotaph.store.api;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.actions.ActionAudit;
 import io.grpc.BindableService;
@@ -15,23 +16,23 @@ import java.util.concurrent.TimeUnit;
 public final class StoreApi implements AutoCloseable {
   private static final int FILE_THREADS = 8;
 
-  private final Store store;
+  private final BoundedReads reads;
   private final Requests requests;
   private final ActionAudit actions;
   private final ExecutorService files = threads("transfers-%d", FILE_THREADS);
 
   public StoreApi(Store store, Node node, ActionAudit actions) {
     this.actions = actions;
-    this.store = store;
+    reads = new BoundedReads(store, Capacity.ofProcess());
     requests = new Requests(store, node.config().self().shard(), node.meters());
   }
 
   public BindableService service() {
-    return new RowsService(store, requests, files);
+    return new RowsService(reads, requests, files);
   }
 
   public void routes(Routes routes) {
-    new StoreRoutes(store, requests, actions).addTo(routes);
+    new StoreRoutes(reads, requests, actions).addTo(routes);
   }
 
   @Override

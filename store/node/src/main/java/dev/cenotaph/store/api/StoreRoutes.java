@@ -6,8 +6,10 @@ import static dev.cenotaph.protocol.config.Role.WRITER;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
@@ -35,13 +37,15 @@ final class StoreRoutes {
   record Take(@Nullable Long max, @Nullable Double visibilityS, @Nullable Double waitS) {}
 
   private final Store store;
+  private final BoundedReads reads;
   private final Requests requests;
   private final ActionAudit actions;
   private final RowsJson rows;
 
-  StoreRoutes(Store store, Requests requests, ActionAudit actions) {
+  StoreRoutes(BoundedReads reads, Requests requests, ActionAudit actions) {
     this.actions = actions;
-    this.store = store;
+    this.reads = reads;
+    store = reads.store();
     this.requests = requests;
     rows = new RowsJson(requests);
   }
@@ -93,13 +97,24 @@ final class StoreRoutes {
 
   private Handler page(Function<Context, Store.Query<Page>> query) {
     return call ->
-        AsyncReply.answer(call, store.read(query.apply(call)), page -> rows.write(call, page));
+        AsyncReply.answer(
+            call,
+            reads.page(Exchange.of(call).memory(), query.apply(call)),
+            page -> BoundedReads.length(page.rows()),
+            page -> rows.write(call, page));
   }
 
   private void get(Context call) {
+    Exchange exchange = Exchange.of(call);
+    var row =
+        reads.row(
+            exchange.memory(), requests.get(call.pathParam("subject"), call.pathParam("key")));
+    // The call may end before its turn to send the row comes.
+    exchange.whenEnded(() -> row.thenAccept(found -> found.ifPresent(open -> Io.run(open::close))));
     AsyncReply.answer(
         call,
-        store.read(requests.get(call.pathParam("subject"), call.pathParam("key"))),
+        row,
+        found -> found.map(open -> open.row().value().size()).orElse(0L),
         found -> {
           try (OpenRow open = found.orElseThrow(() -> new Problem(404, "There is no such row"))) {
             call.contentType(ContentType.APPLICATION_OCTET_STREAM)
@@ -112,9 +127,10 @@ final class StoreRoutes {
   }
 
   private void count(Context call) {
+    String subject = call.pathParam("subject");
     AsyncReply.answer(
         call,
-        requests.count(call.pathParam("subject")),
+        reads.atGate(Exchange.of(call).memory(), () -> requests.count(subject)),
         count -> Bodies.write(call, Map.of("rows", count)));
   }
 
@@ -127,7 +143,10 @@ final class StoreRoutes {
     Duration visibility = seconds(take.visibilityS(), Requests.DEFAULT_VISIBILITY);
     AsyncReply.answer(
         call,
-        requests.take(max, visibility, seconds(take.waitS(), Duration.ZERO)),
+        reads.take(
+            Exchange.of(call).memory(),
+            requests.take(max, visibility, seconds(take.waitS(), Duration.ZERO))),
+        BoundedReads::length,
         jobs -> {
           Routes.recheck(call);
           rows.write(call, new Page(jobs, ""));

@@ -3,6 +3,9 @@ package dev.cenotaph.store.api;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
+import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -14,7 +17,6 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,20 +24,20 @@ import org.jspecify.annotations.Nullable;
  * belongs to {@link #steps}, which runs one task at a time off the network threads.
  */
 final class UploadCall implements StreamObserver<Mutation> {
+  /** An upload keeps up to a value in memory before it opens a file, and a piece beside that. */
+  static final int HELD_BYTES = Limits.VALUE_BYTES + (256 << 10);
+
   private record Started(Mutation name, Upload value) {}
 
   private final Requests requests;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor steps;
-  private final Semaphore room;
+  private final Claim room;
   private @Nullable Started started;
   private boolean ended;
 
   UploadCall(
-      Requests requests,
-      ServerCallStreamObserver<WriteReply> client,
-      Executor files,
-      Semaphore room) {
+      Requests requests, ServerCallStreamObserver<WriteReply> client, Executor files, Claim room) {
     this.requests = requests;
     this.client = client;
     this.room = room;
@@ -47,6 +49,7 @@ final class UploadCall implements StreamObserver<Mutation> {
 
   @Override
   public void onNext(Mutation piece) {
+    room.waitForCaller(false);
     step(() -> append(piece));
   }
 
@@ -72,7 +75,7 @@ final class UploadCall implements StreamObserver<Mutation> {
       Ids.subject(piece.getSubject());
       Ids.key(piece.getKey());
       Upload value = requests.store().upload(piece.getSubject(), piece.getGeneration());
-      if (!room.tryAcquire()) {
+      if (!room.tryHold(HELD_BYTES, Size.LARGE)) {
         value.close();
         turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "Too many uploads are open"));
         return;
@@ -80,6 +83,7 @@ final class UploadCall implements StreamObserver<Mutation> {
       started = new Started(piece.toBuilder().clearValue().build(), value);
     }
     if (started.value().append(piece.getValue())) {
+      room.waitForCaller(true);
       client.request(1);
     } else {
       turnAway(requests.tooLarge());
@@ -115,7 +119,7 @@ final class UploadCall implements StreamObserver<Mutation> {
     if (started != null) {
       Upload value = started.value();
       started = null;
-      room.release();
+      room.waitForCaller(false);
       value.close();
     }
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.store.api;
 
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
@@ -37,6 +38,15 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   /** With this many streams, messages cost the node more than the writes inside them. */
   private static final int CROWD_STREAMS = 24;
 
+  /** One stream must not fill the gate. A client with the default options stays below this. */
+  private static final long MAX_UNANSWERED_BYTES = Settings.DEFAULT.memoryBytes() * 5 / 8;
+
+  /** What the gate charges a write beyond its length. */
+  private static final int WRITE_BYTES = 256;
+
+  private static final TurnedAway TOO_MUCH_IN_FLIGHT =
+      Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "This stream has too many writes in flight");
+
   private final Requests requests;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor sender;
@@ -45,6 +55,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   // Guarded by this.
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
   private long unanswered;
+  private long unansweredBytes;
   private boolean sending;
   private boolean paused;
   private boolean finishing;
@@ -83,6 +94,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       unanswered += batch.getWritesCount();
     }
     List<Write> writes = new ArrayList<>(batch.getWritesCount());
+    long bytes = 0;
     long id = batch.getFirstId();
     for (Mutation mutation : batch.getWritesList()) {
       Value value = mutation.getDelete() ? null : new Value.InMemory(mutation.getValue());
@@ -90,13 +102,14 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
           new Write(
               id++, mutation.getSubject(), mutation.getGeneration(), mutation.getKey(), value);
       if (write.generation() < 0) {
-        turnedAway(List.of(write), Messages.GENERATION_TOO_HIGH);
+        reject(List.of(write), Messages.GENERATION_TOO_HIGH);
       } else {
         writes.add(write);
+        bytes += WRITE_BYTES + mutation.getValue().size();
       }
     }
     if (!writes.isEmpty()) {
-      requests.store().write(writes, this);
+      submit(writes, bytes);
     }
     if (!pauseIfBehind()) {
       client.request(1);
@@ -140,6 +153,24 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     answered(writes.size());
   }
 
+  private void submit(List<Write> writes, long bytes) {
+    synchronized (this) {
+      if (unansweredBytes >= MAX_UNANSWERED_BYTES) {
+        reject(writes, TOO_MUCH_IN_FLIGHT);
+        return;
+      }
+      unansweredBytes += bytes;
+    }
+    requests.store().write(writes, this);
+  }
+
+  /** Answers writes that were never submitted, and so hold no bytes. */
+  private synchronized void reject(List<Write> writes, TurnedAway why) {
+    long others = unansweredBytes;
+    turnedAway(writes, why);
+    unansweredBytes = others;
+  }
+
   private void addRun(long firstId, long count) {
     WriteReply.Builder reply = reply();
     int last = reply.getAcceptedCount() - 1;
@@ -160,7 +191,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     return last;
   }
 
+  /** The writes are taken to be of average size, which saves keeping each one's. */
   private void answered(int writes) {
+    unansweredBytes -= unansweredBytes * writes / Math.max(1, unanswered);
     unanswered -= writes;
     wakeSender();
   }

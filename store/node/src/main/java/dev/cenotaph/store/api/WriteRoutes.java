@@ -7,6 +7,9 @@ import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.capacity.OverloadedException;
+import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Upload;
 import dev.cenotaph.store.Write;
 import io.javalin.http.Context;
@@ -57,10 +60,11 @@ record WriteRoutes(Requests requests) {
       throw Failure.problem(requests.turnAway(requests.tooLarge()));
     }
     InputStream body = context.req().getInputStream();
-    byte[] piece = body.readNBytes(PIECE_BYTES);
-    if (piece.length < PIECE_BYTES) {
+    byte[] piece = body.readNBytes(Capacity.SMALL_BYTES + 1);
+    if (piece.length <= Capacity.SMALL_BYTES) {
       return new Value.InMemory(UnsafeByteOperations.unsafeWrap(piece));
     }
+    awaitRoom(context);
     try (Upload upload = requests.store().upload(named.subject(), named.generation())) {
       for (; piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
         if (!upload.append(UnsafeByteOperations.unsafeWrap(piece))) {
@@ -68,6 +72,18 @@ record WriteRoutes(Requests requests) {
         }
       }
       return upload.finish();
+    }
+  }
+
+  private void awaitRoom(Context context) {
+    long declared = context.req().getContentLengthLong();
+    try {
+      Bodies.awaitRoom(
+          context, Math.min(declared < 0 ? Long.MAX_VALUE : declared, UploadCall.HELD_BYTES));
+    } catch (OverloadedException e) {
+      throw Failure.problem(
+          requests.turnAway(
+              Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(e.getMessage()))));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,11 @@ final class JobDispatch {
   }
 
   private record Taker(
-      int max, Duration visibility, long untilNanos, CompletableFuture<List<StoredRow>> jobs) {}
+      int max,
+      Duration visibility,
+      long untilNanos,
+      BooleanSupplier hasRoom,
+      CompletableFuture<List<StoredRow>> jobs) {}
 
   private final JobQueue queue;
   private final Loop loop;
@@ -47,9 +52,11 @@ final class JobDispatch {
     this.gated = gated;
   }
 
-  CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+  CompletableFuture<List<StoredRow>> take(
+      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
     var taker =
-        new Taker(max, visibility, loop.nanos() + wait.toNanos(), new CompletableFuture<>());
+        new Taker(
+            max, visibility, loop.nanos() + wait.toNanos(), hasRoom, new CompletableFuture<>());
     gated
         .run(filter -> serve(taker, filter) || hold(taker))
         .whenComplete(
@@ -92,6 +99,9 @@ final class JobDispatch {
 
   /** Returns whether the taker needs nothing more. */
   private boolean serve(Taker taker, ReadFilter filter) {
+    if (!taker.jobs().isDone() && !taker.hasRoom().getAsBoolean()) {
+      taker.jobs().complete(List.of());
+    }
     if (!taker.jobs().isDone()) {
       List<StoredRow> jobs = Io.call(() -> queue.take(taker.max(), taker.visibility(), filter));
       if (!jobs.isEmpty()) {

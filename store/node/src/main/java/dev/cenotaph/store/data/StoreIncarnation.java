@@ -31,6 +31,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -131,10 +132,11 @@ public final class StoreIncarnation implements Closeable {
     return gated(filter -> Io.call(() -> query.run(engine.rows(), filter)), readers);
   }
 
-  public CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
+  public CompletableFuture<List<StoredRow>> take(
+      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
     return jobs == null
         ? CompletableFuture.failedFuture(new IllegalArgumentException("This store is no queue"))
-        : jobs.take(max, visibility, wait);
+        : jobs.take(max, visibility, wait, hasRoom);
   }
 
   private <T> CompletableFuture<T> gated(Function<ReadFilter, T> work, Executor on) {

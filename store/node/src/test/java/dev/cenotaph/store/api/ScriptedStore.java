@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** A real engine with no log, behind a gate whose verdicts the test chooses. */
@@ -119,8 +120,11 @@ final class ScriptedStore implements Store {
   }
 
   @Override
-  public CompletableFuture<List<StoredRow>> take(int max, Duration visibility, Duration wait) {
-    return read((queue, filter) -> ((JobQueue) queue).take(max, visibility, filter));
+  public CompletableFuture<List<StoredRow>> take(
+      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
+    return read(
+        (queue, filter) ->
+            hasRoom.getAsBoolean() ? ((JobQueue) queue).take(max, visibility, filter) : List.of());
   }
 
   @Override

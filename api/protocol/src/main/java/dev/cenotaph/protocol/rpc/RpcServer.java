@@ -1,6 +1,10 @@
 package dev.cenotaph.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.config.Grants;
+import io.grpc.Deadline;
 import io.grpc.Server;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
@@ -23,25 +27,29 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A gRPC server's services on a frames port as well. The two start and stop together. */
-final class FrameServer extends Server {
+/** A gRPC server, and its services on a frames port as well. The two stop together. */
+final class RpcServer extends Server {
   private final Server grpc;
-  private final Grants grants;
-  private final InetSocketAddress address;
-  private final @Nullable SslContext tls;
+  private final Sockets accepted;
   private final ChannelGroup sockets = new DefaultChannelGroup(NetworkThread.shared().next(), true);
   private @Nullable SocketAddress bound;
 
-  FrameServer(Server grpc, Grants grants, InetSocketAddress address, @Nullable SslContext tls) {
+  RpcServer(Server grpc, Sockets accepted) {
     this.grpc = grpc;
-    this.grants = grants;
-    this.address = address;
-    this.tls = tls;
+    this.accepted = accepted;
   }
 
-  /** The gRPC server must have started. */
+  /** Opens the gRPC port. */
   @Override
   public Server start() throws IOException {
+    grpc.start();
+    return this;
+  }
+
+  /** Opens the frames port, or else stops the server. */
+  void serveFrames(
+      InetSocketAddress address, Grants grants, @Nullable SslContext tls, ResourcePool buffers)
+      throws IOException {
     Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
     for (ServerServiceDefinition service : grpc.getServices()) {
       for (ServerMethodDefinition<?, ?> method : service.getMethods()) {
@@ -50,8 +58,8 @@ final class FrameServer extends Server {
     }
     ChannelFuture listening =
         probing(new ServerBootstrap())
-            .group(NetworkThread.shared())
-            .channel(NetworkThread.SERVER_SOCKET)
+            .group(NetworkThread.ACCEPTOR, NetworkThread.shared())
+            .channelFactory(accepted.listeners((socket, connection) -> {}))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -60,7 +68,7 @@ final class FrameServer extends Server {
                     if (tls != null) {
                       socket.pipeline().addLast(tls.newHandler(socket.alloc()));
                     }
-                    new ServedLink(socket, grants, methods).attach(socket);
+                    new ServedLink(socket, grants, methods, buffers).attach(socket);
                   }
                 })
             .bind(address)
@@ -71,7 +79,6 @@ final class FrameServer extends Server {
     }
     sockets.add(listening.channel());
     bound = listening.channel().localAddress();
-    return this;
   }
 
   /** By default a caller whose machine has died would keep its calls open for two hours. */
@@ -93,7 +100,7 @@ final class FrameServer extends Server {
   /** The gRPC port's, then the frames port's. */
   @Override
   public List<? extends SocketAddress> getListenSockets() {
-    return bound == null ? List.of() : List.of(grpc.getListenSockets().get(0), bound);
+    return bound == null ? grpc.getListenSockets() : List.of(grpc.getListenSockets().get(0), bound);
   }
 
   @Override
@@ -103,6 +110,8 @@ final class FrameServer extends Server {
 
   @Override
   public Server shutdownNow() {
+    // A lost connection is UNAVAILABLE to its callers. gRPC would end their calls as CANCELLED.
+    accepted.cutAll();
     grpc.shutdownNow();
     sockets.close();
     return this;
@@ -120,7 +129,9 @@ final class FrameServer extends Server {
 
   @Override
   public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
-    return grpc.awaitTermination(timeout, unit) && sockets.newCloseFuture().await(timeout, unit);
+    Deadline deadline = Deadline.after(timeout, unit);
+    return grpc.awaitTermination(timeout, unit)
+        && sockets.newCloseFuture().await(deadline.timeRemaining(NANOSECONDS), NANOSECONDS);
   }
 
   @Override

@@ -1,0 +1,115 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.capacity.ClientConnection;
+import dev.cenotaph.protocol.capacity.ResourcePool;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+
+/**
+ * Stands before the routes, whose handlers may block. A call gets a thread only when its token has
+ * one to spare and a short body has arrived whole, and it holds none while it waits for either.
+ */
+final class Admission extends Handler.Wrapper {
+  /** Threads on which handlers start. */
+  static final int HANDLER_THREADS = 160;
+
+  /** Threads that send long answers. A call takes one only when it has the memory that it needs. */
+  static final int SENDER_THREADS = 96;
+
+  /** A connection has one call at a time, so the limit on connections bounds those that wait. */
+  private static final int ANY_NUMBER = Integer.MAX_VALUE;
+
+  private static final Duration TIME_TO_FINISH = Duration.ofMillis(500);
+  private static final String NO_TOKEN = "";
+
+  /** What the calls of one server draw on. */
+  record Pools(Capacity capacity, ResourcePool handlers, ResourcePool senders) {}
+
+  private final Grants grants;
+  private final AcceptedSockets sockets;
+  private final Pools pools;
+  private final Set<Exchange> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean stopping;
+
+  Admission(Grants grants, AcceptedSockets sockets, Capacity capacity) {
+    this.grants = grants;
+    this.sockets = sockets;
+    pools =
+        new Pools(
+            capacity,
+            new ResourcePool("thread", HANDLER_THREADS, ANY_NUMBER),
+            new ResourcePool("thread", SENDER_THREADS, ANY_NUMBER));
+  }
+
+  Pools pools() {
+    return pools;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback done) throws EofException {
+    ClientConnection connection = sockets.of(request);
+    Grant caller =
+        grants.authenticate(request.getHeaders().get(HttpHeader.AUTHORIZATION)).orElse(null);
+    if (caller != null) {
+      connection.identify(caller.name());
+    }
+    Exchange exchange =
+        new Exchange(
+            request, response, connection, caller == null ? NO_TOKEN : caller.name(), pools);
+    open.add(exchange);
+    exchange
+        .ended()
+        .whenComplete(
+            (sent, failure) -> {
+              open.remove(exchange);
+              if (failure == null) {
+                done.succeeded();
+              } else {
+                done.failed(failure);
+              }
+            });
+    if (stopping) {
+      exchange.refuse(stopped("Nothing was done"));
+    } else if (HttpServer.READY_PATH.equals(request.getHttpURI().getPath())) {
+      // It reads no body, asks nothing that blocks, and has a short answer.
+      exchange.run(getHandler());
+    } else if (caller == null) {
+      exchange.runInTurn(getHandler(), ResourcePool.Size.LARGE);
+    } else {
+      exchange.readThenRun(getHandler());
+    }
+    return true;
+  }
+
+  /** Turns new calls away, gives those in flight a moment, and answers the rest with 503. */
+  void drain() {
+    stopping = true;
+    awaitAll(open.stream().map(Exchange::ended).toList());
+    Problem unknown = stopped("The call may or may not have taken effect");
+    awaitAll(open.stream().map(exchange -> exchange.interrupt(unknown)).toList());
+  }
+
+  private static void awaitAll(List<CompletableFuture<Void>> steps) {
+    CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(failure -> null)
+        .completeOnTimeout(null, TIME_TO_FINISH.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static Problem stopped(String outcome) {
+    return new Problem(503, "The node is stopping. " + outcome).with("reason", "stopping");
+  }
+}

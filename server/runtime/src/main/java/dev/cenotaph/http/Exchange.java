@@ -1,0 +1,182 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.protocol.capacity.ClientConnection;
+import dev.cenotaph.protocol.capacity.OverloadedException;
+import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
+import dev.cenotaph.protocol.capacity.ResourcePool.Size;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP call, and the threads and memory that it holds in its token's name until it ends. It
+ * takes a handler's thread, then memory, then a sender's thread, so calls never wait in a circle.
+ */
+public final class Exchange {
+  private static final String ATTRIBUTE = Exchange.class.getName();
+
+  private final ClientConnection connection;
+  private final Admission.Pools pools;
+  private final ReadAhead request;
+  private final WriteBehind response;
+  private final Executor threads;
+  private final Claim handler;
+  private final Claim memory;
+  private final Claim sender;
+  private final List<Claim> claims;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  Exchange(
+      Request request,
+      Response response,
+      ClientConnection connection,
+      String token,
+      Admission.Pools pools) {
+    this.connection = connection;
+    this.pools = pools;
+    Claim input = pools.capacity().buffers().claim(connection, connection);
+    Claim output = pools.capacity().buffers().claim(connection, connection);
+    handler = pools.handlers().claim(connection, token);
+    memory = pools.capacity().memory().claim(connection, token);
+    sender = pools.senders().claim(connection, token);
+    claims = List.of(input, output, handler, memory, sender);
+    this.request = new ReadAhead(request, connection, input);
+    this.response = new WriteBehind(this.request, response, connection, output);
+    threads = request.getComponents().getExecutor();
+    request.setAttribute(ATTRIBUTE, this);
+  }
+
+  public static Exchange of(Context context) {
+    return (Exchange) Objects.requireNonNull(context.req().getAttribute(ATTRIBUTE));
+  }
+
+  /**
+   * For a handler that may hold about this many bytes while it makes a long answer. It starts once
+   * there is room, and never takes the threads that small calls need.
+   */
+  public static io.javalin.http.Handler costing(long bytes, io.javalin.http.Handler handler) {
+    return context -> {
+      Exchange exchange = of(context);
+      context.future(
+          () ->
+              exchange
+                  .memory
+                  .await(bytes, Size.LARGE)
+                  .thenCompose(held -> exchange.awaitSender())
+                  .whenCompleteAsync(
+                      (held, failure) -> {
+                        if (failure == null) {
+                          handle(handler, context);
+                        }
+                      },
+                      exchange.threads));
+    };
+  }
+
+  /** Where the handler holds what its request or its answer costs. */
+  public Claim memory() {
+    return memory;
+  }
+
+  /** Completes once the call may block a thread on a long answer. What follows must not block. */
+  public CompletableFuture<Void> awaitSender() {
+    return sender.await(1, Size.LARGE);
+  }
+
+  /** The server's threads, on which an answer is written. */
+  public Executor threads() {
+    return threads;
+  }
+
+  /** The step runs once the answer has left, or cannot. It must be quick. */
+  public void whenEnded(Runnable step) {
+    ended.whenComplete((sent, failure) -> step.run());
+  }
+
+  /** A 429 for a limit of the route's own. Stalled callers who are filling it are soon cut. */
+  public Problem tooMany(String detail) {
+    pools.senders().makeRoom();
+    return new Problem(429, detail);
+  }
+
+  CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  void readThenRun(Handler routes) {
+    request.gather(size -> runInTurn(routes, size));
+  }
+
+  void runInTurn(Handler routes, Size size) {
+    if (handler.tryHold(1, size)) {
+      run(routes);
+      return;
+    }
+    handler
+        .await(1, size)
+        .whenCompleteAsync(
+            (held, failure) -> {
+              if (failure instanceof OverloadedException overloaded) {
+                refuse(Problems.overloaded(overloaded));
+              } else {
+                run(routes);
+              }
+            },
+            threads);
+  }
+
+  void run(Handler routes) {
+    try {
+      if (!routes.handle(request, response, ending())) {
+        refuse(new Problem(404, null));
+      }
+    } catch (Exception e) {
+      end(e);
+    } finally {
+      handler.close();
+    }
+  }
+
+  void refuse(Problem problem) {
+    request.consumeAvailable();
+    Problems.write(response, problem, ending());
+  }
+
+  /** Answers while the handler may still be at work. */
+  CompletableFuture<Void> interrupt(Problem problem) {
+    return response.answerInstead(problem);
+  }
+
+  private Callback ending() {
+    return Callback.from(
+        () -> response.flush(Callback.from(() -> end(null), this::end)), this::end);
+  }
+
+  private void end(@Nullable Throwable failure) {
+    claims.forEach(Claim::close);
+    connection.caughtUp();
+    if (failure == null) {
+      ended.complete(null);
+    } else {
+      ended.completeExceptionally(failure);
+    }
+  }
+
+  private static void handle(io.javalin.http.Handler handler, Context context) {
+    try {
+      // The token may have been revoked during the wait.
+      Routes.recheck(context);
+      handler.handle(context);
+    } catch (Exception e) {
+      throw new CompletionException(e);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.cenotaph.store.api;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Settings;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.capacity.ResourcePool;
+import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
+import dev.cenotaph.protocol.capacity.ResourcePool.Size;
+import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Reads whose results stay in memory only while their caller has room for them.
+ *
+ * <p>What a read costs is known only once it has run, and reserving the most that it could would
+ * turn small reads away. So it runs first. A result that finds no room is dropped, and the read
+ * waits until the most is free, and passes the gate again. It waits outside the gate, because an
+ * erasure waits for all that is inside.
+ */
+final class BoundedReads {
+  /** At 16 KiB each, these fill half of the gate, and leave the other half to writes. */
+  private static final long READS_AT_THE_GATE = Settings.DEFAULT.memoryBytes() / (32 << 10);
+
+  /** Roughly what a row occupies beyond its ids and its value, as objects or as JSON. */
+  private static final int ROW_BYTES = 160;
+
+  /** A page ends with the row that fills it. */
+  private static final long MOST_PAGE_BYTES = Page.BYTES + Limits.VALUE_BYTES;
+
+  /** With this many of a caller's reads waiting, a page of its is unlikely to find room. */
+  private static final int HOPELESS_CALLS = 16;
+
+  record Take(int max, Duration visibility, Duration patience) {}
+
+  private record Cost<T>(
+      ToLongFunction<T> bytes, long mostBytes, int hopelessCalls, Consumer<T> drop) {}
+
+  private final Store store;
+  private final long fileBytes;
+  private final ResourcePool places;
+
+  BoundedReads(Store store, Capacity capacity) {
+    this.store = store;
+    fileBytes = capacity.fileBytes();
+    places = new ResourcePool("place at its gate", READS_AT_THE_GATE, 8 * READS_AT_THE_GATE);
+  }
+
+  Store store() {
+    return store;
+  }
+
+  /** Starts a read once its caller has a place at the gate, which it keeps until the read ends. */
+  <T> CompletableFuture<T> atGate(Claim claim, Supplier<CompletableFuture<T>> read) {
+    Claim place = places.claimLike(claim);
+    return place
+        .await(1, Size.SMALL)
+        .thenCompose(turn -> read.get())
+        .whenComplete((result, failure) -> place.close());
+  }
+
+  /** An open row, or none. A value in a file is sent a piece at a time. */
+  CompletableFuture<Optional<OpenRow>> row(Claim claim, Store.Query<Optional<OpenRow>> query) {
+    return read(
+        claim,
+        query,
+        new Cost<>(
+            found -> found.map(open -> held(List.of(open.row()))).orElse(0L),
+            Math.max(Limits.VALUE_BYTES, fileBytes),
+            Integer.MAX_VALUE,
+            found -> found.ifPresent(open -> Io.run(open::close))));
+  }
+
+  /** A page whose files are yet to be opened, one at a time. */
+  CompletableFuture<Page> page(Claim claim, Store.Query<Page> query) {
+    return page(claim, query, page -> held(page.rows()));
+  }
+
+  CompletableFuture<RowPage> message(Claim claim, Store.Query<RowPage> query) {
+    return page(claim, query, RowPage::getSerializedSize);
+  }
+
+  /**
+   * Jobs that were dropped would stay hidden and count as delivered, so a take asks for room before
+   * it runs. They are taken on one thread, so at most one page goes over the limit.
+   *
+   * @return a future whose cancellation ends the wait for jobs
+   */
+  CompletableFuture<List<StoredRow>> take(Claim claim, Take take) {
+    AtomicBoolean hadRoom = new AtomicBoolean(true);
+    CompletableFuture<List<StoredRow>> first =
+        store.take(
+            take.max,
+            take.visibility,
+            take.patience,
+            () -> {
+              hadRoom.set(claim.tryHold(0, Size.LARGE));
+              return hadRoom.get();
+            });
+    Supplier<CompletableFuture<List<StoredRow>>> again =
+        () -> store.take(take.max, take.visibility, Duration.ZERO, claim::isOpen);
+    CompletableFuture<List<StoredRow>> jobs =
+        first.thenCompose(
+            taken -> {
+              claim.hold(length(taken));
+              return hadRoom.get()
+                  ? first
+                  : inTurn(claim, MOST_PAGE_BYTES, again, BoundedReads::length);
+            });
+    jobs.whenComplete((taken, failure) -> first.cancel(false));
+    return jobs;
+  }
+
+  /** About how long an answer with these rows is. */
+  static long length(List<StoredRow> rows) {
+    long bytes = 0;
+    for (StoredRow row : rows) {
+      bytes += ROW_BYTES + row.subject().length() + row.key().length() + row.value().size();
+    }
+    return bytes;
+  }
+
+  private long held(List<StoredRow> rows) {
+    long inFiles = 0;
+    for (StoredRow row : rows) {
+      inFiles += row.value() instanceof Value.InMemory ? 0 : row.value().size();
+    }
+    long piece = inFiles == 0 ? 0 : Math.max(fileBytes, Math.min(inFiles, GetCall.PIECE_BYTES));
+    return length(rows) - inFiles + piece;
+  }
+
+  private <T> CompletableFuture<T> page(Claim claim, Store.Query<T> query, ToLongFunction<T> cost) {
+    return read(claim, query, new Cost<>(cost, MOST_PAGE_BYTES, HOPELESS_CALLS, page -> {}));
+  }
+
+  private <T> CompletableFuture<T> read(Claim claim, Store.Query<T> query, Cost<T> cost) {
+    Store.Query<Optional<T>> ifThereIsRoom =
+        (engine, filter) -> {
+          if (claim.largeCallsWaiting() >= cost.hopelessCalls) {
+            return Optional.empty();
+          }
+          T result = query.run(engine, filter);
+          long bytes = cost.bytes.applyAsLong(result);
+          if (claim.tryHold(bytes, Size.ofBytes(bytes))) {
+            return Optional.of(result);
+          }
+          cost.drop.accept(result);
+          return Optional.empty();
+        };
+    return atGate(claim, () -> store.read(ifThereIsRoom))
+        .thenCompose(
+            result ->
+                result
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () -> inTurn(claim, cost.mostBytes, () -> store.read(query), cost.bytes)));
+  }
+
+  private static <T> CompletableFuture<T> inTurn(
+      Claim claim, long mostBytes, Supplier<CompletableFuture<T>> read, ToLongFunction<T> cost) {
+    return claim
+        .await(mostBytes, Size.LARGE)
+        .thenCompose(room -> read.get())
+        .whenComplete(
+            (result, failure) -> claim.hold(failure == null ? cost.applyAsLong(result) : 0));
+  }
+}
