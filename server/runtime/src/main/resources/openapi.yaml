@@ -845,7 +845,7 @@ paths:
         "429": {$ref: "#/components/responses/Problem", description: Overloaded}
         "503":
           $ref: "#/components/responses/Problem"
-          description: "Refused as unverified or audit_pending; retry"
+          description: "Refused as unverified or audit_pending; retry. With the reason stopping, the outcome is unknown."
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteRow
@@ -866,7 +866,7 @@ paths:
         "429": {$ref: "#/components/responses/Problem", description: Overloaded}
         "503":
           $ref: "#/components/responses/Problem"
-          description: "Refused as unverified or audit_pending; retry"
+          description: "Refused as unverified or audit_pending; retry. With the reason stopping, the outcome is unknown."
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: getRow
@@ -1084,7 +1084,7 @@ components:
   securitySchemes: {token: {type: http, scheme: bearer}}
   responses:
     Problem:
-      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 503 if unconfirmed"
+      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 429 under overload, 503 if unconfirmed or if the node is stopping"
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Problem:

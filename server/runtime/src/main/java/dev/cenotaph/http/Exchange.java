@@ -112,7 +112,15 @@ public final class Exchange {
   }
 
   void readThenRun(Handler routes) {
-    request.gather(size -> runInTurn(routes, size));
+    request.gather(
+        size -> {
+          if (size == Size.SMALL) {
+            runInTurn(routes, size);
+          } else {
+            // This may be one of Jetty's callbacks, and it makes no other until this one returns.
+            threads.execute(() -> runInTurn(routes, size));
+          }
+        });
   }
 
   void runInTurn(Handler routes, Size size) {

@@ -108,10 +108,20 @@ class AdmissionTest {
   @ValueSource(ints = {1, 32 << 10, (32 << 10) + 1, 1 << 20})
   void aBodyOfUnknownLengthArrivesWhole(int length) throws IOException {
     start();
-    String head =
-        head("PUT /body", "app", 0).replace("Content-Length: 0", "Transfer-Encoding: chunked");
-    String chunk = Integer.toHexString(length) + "\r\n" + "x".repeat(length) + "\r\n";
-    assertThat(answer(send(head + chunk + chunk + "0\r\n\r\n"))).endsWith("\n" + 2 * length);
+    String body = chunk(length) + chunk(length) + chunk(0);
+    assertThat(answer(send(chunkedHead() + body))).endsWith("\n" + 2 * length);
+  }
+
+  @Test
+  void aLongBodyOfUnknownLengthMayComeInLateParts() throws Exception {
+    start();
+    Socket socket = send(chunkedHead());
+    for (int i = 0; i < 3; i++) {
+      Thread.sleep(200);
+      socket.getOutputStream().write(chunk(40_000).getBytes(US_ASCII));
+    }
+    socket.getOutputStream().write(chunk(0).getBytes(US_ASCII));
+    assertThat(answer(socket)).endsWith("\n120000");
   }
 
   @ParameterizedTest
@@ -182,6 +192,14 @@ class AdmissionTest {
     String close = call.matches("GET /(long|short|openapi.*)") ? "" : "Connection: close\r\n";
     return "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n%sContent-Length: %s\r\n\r\n"
         .formatted(call, token, close, length);
+  }
+
+  private static String chunkedHead() {
+    return head("PUT /body", "app", 0).replace("Content-Length: 0", "Transfer-Encoding: chunked");
+  }
+
+  private static String chunk(int length) {
+    return Integer.toHexString(length) + "\r\n" + "x".repeat(length) + "\r\n";
   }
 
   private Socket send(String text) throws IOException {

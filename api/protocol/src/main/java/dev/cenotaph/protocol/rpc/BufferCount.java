@@ -17,8 +17,10 @@ final class BufferCount implements AutoCloseable {
     claim = pool.claim(connection, connection);
   }
 
-  void set(long bytes) {
-    long now = connection.isTrusted() ? 0 : bytes / STEP_BYTES;
+  /** A call that has been opened and still lacks its one request is unfinished too. */
+  void set(long bytes, int unfinishedCalls) {
+    long held = bytes + (long) unfinishedCalls * CallCosts.CALL_BYTES;
+    long now = connection.isTrusted() ? 0 : held / STEP_BYTES;
     if (now != steps) {
       steps = now;
       claim.buffer(now * STEP_BYTES);

@@ -30,7 +30,7 @@ public final class CallCosts implements ServerInterceptor {
   private static final Context.Key<Claim> CLAIM = Context.key("claim");
 
   /** Roughly what the objects of an open call occupy. */
-  private static final int CALL_BYTES = 2 << 10;
+  static final int CALL_BYTES = 2 << 10;
 
   /** Up to this size, the queue in which a request waits has allowed for it. */
   private static final int UNCHARGED_REQUEST_BYTES = 8 << 10;

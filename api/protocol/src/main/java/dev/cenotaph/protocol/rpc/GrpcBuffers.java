@@ -88,6 +88,7 @@ final class GrpcBuffers {
     private final BufferCount count;
     private long bytes;
     private int calls;
+    private int lackingRequest;
 
     Meter(ClientConnection connection, SocketAddress from) {
       this.connection = connection;
@@ -124,6 +125,10 @@ final class GrpcBuffers {
       calls++;
     }
 
+    synchronized void lackRequest(int moreCalls) {
+      lackingRequest += moreCalls;
+    }
+
     synchronized void callEnded(long unparsedBytes) {
       calls--;
       release(unparsedBytes + FRAMING_BYTES);
@@ -132,13 +137,14 @@ final class GrpcBuffers {
     synchronized void release(long released) {
       long left = bytes - released - released / FRAMING_SHARE;
       bytes = Math.max(0, Math.min(left, calls * MOST_BYTES_PER_CALL));
-      count.set(bytes);
+      count.set(bytes, lackingRequest);
     }
   }
 
   private static final class Tracer extends ServerStreamTracer {
     private @Nullable Meter meter;
     private long unparsedBytes;
+    private boolean lacksRequest;
 
     @Override
     public Context filterContext(Context context) {
@@ -150,6 +156,8 @@ final class GrpcBuffers {
       meter = call.getAttributes().get(METER);
       if (meter != null) {
         meter.callStarted();
+        lacksRequest = call.getMethodDescriptor().getType().clientSendsOneMessage();
+        meter.lackRequest(lacksRequest ? 1 : 0);
       }
     }
 
@@ -161,6 +169,7 @@ final class GrpcBuffers {
     @Override
     public synchronized void streamClosed(Status status) {
       if (meter != null) {
+        stopLacking(meter);
         meter.callEnded(unparsedBytes);
         meter = null;
       }
@@ -168,9 +177,15 @@ final class GrpcBuffers {
 
     synchronized void parsed() {
       if (meter != null) {
+        stopLacking(meter);
         meter.release(unparsedBytes + FRAMING_BYTES);
       }
       unparsedBytes = 0;
+    }
+
+    private void stopLacking(Meter of) {
+      of.lackRequest(lacksRequest ? -1 : 0);
+      lacksRequest = false;
     }
   }
 }

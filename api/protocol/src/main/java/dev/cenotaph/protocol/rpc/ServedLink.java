@@ -44,6 +44,7 @@ final class ServedLink extends FrameLink {
   private final Map<String, ServerMethodDefinition<?, ?>> methods;
   private final Map<Integer, ServedCall<?, ?>> calls = new HashMap<>();
   private final Set<ServedCall<?, ?>> pausedFor = new HashSet<>();
+  private final Set<Integer> lackingRequest = new HashSet<>();
   private final Metadata headers = new Metadata();
   private final Future<?> helloDue;
   private Attributes attributes;
@@ -72,6 +73,9 @@ final class ServedLink extends FrameLink {
 
   void forget(int id) {
     calls.remove(id);
+    if (!lackingRequest.isEmpty()) {
+      lackingRequest.remove(id);
+    }
   }
 
   /** Says whether the call holds requests that its handler has yet to ask for. */
@@ -126,6 +130,7 @@ final class ServedLink extends FrameLink {
     switch (frame.kind) {
       case PING -> send(Frame.encode(0, Frame.Kind.PING, null));
       case OPEN, REQUEST -> start(frame);
+      case END -> lackingRequest.remove(frame.call);
       default -> {}
     }
     ServedCall<?, ?> call = calls.get(frame.call);
@@ -192,6 +197,10 @@ final class ServedLink extends FrameLink {
     } else {
       ServedCall<?, ?> call = new ServedCall<>(this, frame.call, method);
       calls.put(frame.call, call);
+      if (frame.kind == Frame.Kind.OPEN
+          && method.getMethodDescriptor().getType().clientSendsOneMessage()) {
+        lackingRequest.add(frame.call);
+      }
       call.start(headers);
     }
   }
@@ -201,7 +210,7 @@ final class ServedLink extends FrameLink {
     for (ServedCall<?, ?> call : pausedFor) {
       bytes += call.untakenBytes();
     }
-    buffers.set(bytes);
+    buffers.set(bytes, lackingRequest.size());
   }
 
   private void pace() {

@@ -110,7 +110,7 @@ class ResourcePoolTest {
 
   private List<Claim> fill(String owner) {
     List<Claim> held = new ArrayList<>();
-    for (Claim next; (next = claim(owner)).tryHold(100, LARGE); ) {
+    for (Claim next = claim(owner); next.tryHold(100, LARGE); next = claim(owner)) {
       held.add(next);
     }
     return held;

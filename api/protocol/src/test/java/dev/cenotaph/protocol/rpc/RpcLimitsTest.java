@@ -122,11 +122,12 @@ class RpcLimitsTest {
   void unfinishedFramesAreBounded() throws Exception {
     for (int i = 0; i < 12; i++) {
       DataOutputStream out = new DataOutputStream(greeted().getOutputStream());
-      catchThrowable(
-          () -> {
-            out.writeInt(15 * MIB);
-            out.write(new byte[14 * MIB]);
-          });
+      try {
+        out.writeInt(15 * MIB);
+        out.write(new byte[14 * MIB]);
+      } catch (IOException cut) {
+        // The node may cut this one before it has all been sent.
+      }
     }
     until(() -> capacity.buffers().cuts() >= 6 && capacity.buffers().held() <= 96 * MIB);
     assertThat(rows(Port.FRAMES).countEach(subjects(1)).get().getRowsCount()).isOne();
@@ -145,6 +146,20 @@ class RpcLimitsTest {
       assertThat(RowsGrpc.newFutureStub(channel).countEach(subjects(0))).isNotNull();
     }
     assertThat(ended.get().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void callsThatNeverSendTheirRequestsAreCounted() throws Exception {
+    Socket frames = greeted();
+    ManagedChannel grpc = channel(Port.GRPC);
+    String list = RowsGrpc.getListMethod().getFullMethodName();
+    for (int id = 1; id <= 1024; id++) {
+      frames.getOutputStream().write(Frame.encode(id, Frame.Kind.OPEN, 0, list, null));
+      grpc.newCall(RowsGrpc.getListMethod(), CallOptions.DEFAULT)
+          .start(new ClientCall.Listener<>() {}, new Metadata());
+    }
+    assertThat(RowsGrpc.newFutureStub(grpc).countEach(subjects(1)).get().getRowsCount()).isOne();
+    until(() -> capacity.buffers().held() >= 4 * MIB);
   }
 
   @Test
