@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * One incarnation's connections to one start of one database. Every transaction first checks that
- * it is still that database, and that it has not gone back in time.
+ * no later agent has claimed it, that it is still that database, and that it has not gone back in
+ * time.
  */
 final class Database implements Closeable {
   private static final int PATIENCE_S = 120;
@@ -23,6 +24,11 @@ final class Database implements Closeable {
 
   private static final String HAS_ITS_FENCES =
       "(position <= (SELECT max(position) FROM cenotaph.fence)) IS TRUE";
+
+  /** Loading a dump writes the secret's row anew. */
+  private static final String LINEAGE =
+      "SELECT concat_ws('-', cenotaph.epoch(), secret.xmin, repaired_at_ms)"
+          + " FROM cenotaph.secret, cenotaph.state";
 
   /** A connection for one purpose. */
   final class Link {
@@ -35,6 +41,7 @@ final class Database implements Closeable {
     <T> T transaction(Sql.Work<T> work) throws IOException {
       return connection.transaction(
           sql -> {
+            requireOwned(sql);
             guard.check(() -> sql.stepwise(Database.this::serial));
             return work.run(sql);
           });
@@ -58,6 +65,15 @@ final class Database implements Closeable {
               }));
     }
 
+    /** For the one thing that a database which has gone back in time still needs. */
+    <T> T evenIfRewound(Sql.Work<T> work) throws IOException {
+      return connection.transaction(
+          sql -> {
+            requireOwned(sql);
+            return work.run(sql);
+          });
+    }
+
     <T> T stepwise(Sql.Work<T> work) throws IOException {
       return connection.stepwise(work);
     }
@@ -66,49 +82,78 @@ final class Database implements Closeable {
   private final PostgresConfig config;
   private final RewindGuard guard = new RewindGuard();
   private final List<Sql> connections = new ArrayList<>();
-  private final long epoch;
+  private final String node;
   private final Link control;
+  private volatile long epoch;
+  private volatile long owner;
+  private volatile String lineage = "";
 
-  /** Claims the database for a node, which is named with its cluster's id. */
+  /** It changes nothing until it is claimed. The node is named with its cluster's id. */
   Database(PostgresConfig config, String node) throws IOException {
     this.config = config;
+    this.node = node;
     Sql first = connect("control", PATIENCE_S);
     control = new Link(first);
     try {
-      epoch = first.transaction(sql -> claim(sql, node));
-      guard.committed(first.stepwise(this::serial));
+      first.transaction(this::requireOurs);
     } catch (IOException e) {
       first.close();
       throw e;
     }
   }
 
-  private static long claim(Sql sql, String node) throws SQLException, IOException {
+  private boolean requireOurs(Sql sql) throws SQLException, IOException {
     Attachment.requireAttached(sql);
-    String owner =
-        sql.one(
-            "UPDATE cenotaph.state SET node = coalesce(node, ?), agent_pid = pg_backend_pid()"
-                + " RETURNING node",
-            row -> row.getString(1),
-            node);
-    if (!owner.equals(node)) {
-      throw new IOException("This database belongs to " + owner + ", not to " + node);
+    String claimed = sql.texts("SELECT coalesce(node, ?) FROM cenotaph.state", node).get(0);
+    if (!claimed.equals(node)) {
+      throw new IOException("This database belongs to " + claimed + ", not to " + node);
     }
-    sql.run("SELECT cenotaph.renew_link(), cenotaph.pad()");
-    // Anything could have been written while fences were missing, so all is swept again.
-    sql.run(
-        "UPDATE cenotaph.state SET position = 0, hash = '', progress = '' WHERE NOT "
-            + HAS_ITS_FENCES);
-    return sql.number("SELECT cenotaph.epoch()");
+    return true;
+  }
+
+  /** Shuts out every earlier agent. A running lease goes on. */
+  void claim() throws IOException {
+    control.connection.transaction(
+        sql -> {
+          sql.run("SELECT cenotaph.end_other_agents()");
+          requireOurs(sql);
+          // The time keeps a restored database from giving out an owner's number again.
+          owner =
+              sql.number(
+                  "UPDATE cenotaph.state SET node = ?, agent_pid = pg_backend_pid(),"
+                      + " owner = greatest(owner + 1, cenotaph.now_ms()) RETURNING owner",
+                  node);
+          sql.run("SELECT cenotaph.renew_link(), cenotaph.pad()");
+          // Anything could have been written while fences were missing, so all is swept again.
+          sql.run(
+              "UPDATE cenotaph.state SET position = 0, hash = '', progress = '' WHERE NOT "
+                  + HAS_ITS_FENCES);
+          epoch = sql.number("SELECT cenotaph.epoch()");
+          lineage = sql.texts(LINEAGE).get(0);
+          return true;
+        });
+    guard.committed(control.stepwise(this::serial));
+  }
+
+  /** The same for every agent, until the database is restarted, restored or repaired. */
+  String lineage() {
+    return lineage;
+  }
+
+  private void requireOwned(Sql sql) throws SQLException, IOException {
+    if (!sql.holds("SELECT cenotaph.still_owned(?)", owner)) {
+      throw new IOException("Another agent has taken over the database");
+    }
   }
 
   /** Another copy of the database, or one that has lost fences, counts as older than any. */
   private long serial(Sql sql) throws SQLException {
     return sql.number(
-        "SELECT CASE WHEN cenotaph.epoch() = ? AND "
+        "SELECT CASE WHEN cenotaph.epoch() = ? AND owner = ? AND "
             + HAS_ITS_FENCES
             + " THEN serial ELSE -1 END FROM cenotaph.state",
-        epoch);
+        epoch,
+        owner);
   }
 
   Link control() {

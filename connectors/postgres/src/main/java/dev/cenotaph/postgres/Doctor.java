@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,9 +13,8 @@ public final class Doctor {
 
   private static final String UNATTACHED =
       """
-      SELECT name FROM unnest(?::text[], ?::text[]) listed (name, subject)
-      WHERE NOT EXISTS (SELECT FROM cenotaph.attached a
-        WHERE a.relation = to_regclass(name) AND a.subject = listed.subject)""";
+      SELECT name FROM unnest(?::text[]) name
+      WHERE NOT EXISTS (SELECT FROM cenotaph.member WHERE relation = to_regclass(name))""";
 
   /**
    * One thing to put right.
@@ -43,8 +43,13 @@ public final class Doctor {
                 sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
                 List<Finding> found = faults(sql);
                 if (found.isEmpty()) {
-                  found.addAll(cycles(sql));
+                  Schema schema = Schema.read(sql);
+                  found.addAll(cycles(schema));
+                  for (String table : Unnameable.search(sql, schema)) {
+                    found.add(new Finding(false, table, Unnameable.PROBLEM));
+                  }
                 }
+                found.addAll(0, unclassified(sql));
                 found.addAll(
                     sql.list(
                         WARNINGS, row -> new Finding(false, row.getString(1), row.getString(2))));
@@ -67,13 +72,37 @@ public final class Doctor {
     }
   }
 
+  /** The broken findings, as the node reports them. */
+  List<StoreFault> storeFaults(Sql sql) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>();
+    for (Finding fault : faults(sql)) {
+      faults.add(
+          storeFault(StoreFault.Kind.BROKEN_FENCE, fault).setMayHoldErasedRows(true).build());
+    }
+    for (Finding table : unclassified(sql)) {
+      faults.add(storeFault(StoreFault.Kind.UNCLASSIFIED_TABLE, table).build());
+    }
+    return faults;
+  }
+
+  private static StoreFault.Builder storeFault(StoreFault.Kind kind, Finding finding) {
+    return StoreFault.newBuilder().setKind(kind).setName(finding.object).setDetail(finding.text());
+  }
+
+  private static List<Finding> unclassified(Sql sql) throws SQLException {
+    return Unclassified.tables(sql).stream()
+        .map(table -> new Finding(true, table, Unclassified.PROBLEM))
+        .toList();
+  }
+
   static List<String> tryLink(Sql sql) throws SQLException {
     return sql.texts("SELECT cenotaph_link.ask('SELECT 1')");
   }
 
   static String linkProblem(Exception cause) {
     return "cannot record refusals. The server must listen on 127.0.0.1, and pg_hba.conf must let"
-        + " the role cenotaph_DATABASEOID in from there by password. "
+        + " the role cenotaph_DATABASEOID in from there by password. If it asks for none, an agent that"
+        + " is no superuser needs EXECUTE on dblink_connect_u. "
         + cause.getMessage();
   }
 
@@ -84,18 +113,18 @@ public final class Doctor {
         sql.list(
             UNATTACHED,
             row -> new Finding(true, row.getString(1), "is listed, but not attached; attach again"),
-            config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new),
-            config.tables().stream().map(PostgresConfig.Listed::subject).toArray(String[]::new)));
+            (Object)
+                config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new)));
     return faults;
   }
 
-  private static List<Finding> cycles(Sql sql) throws SQLException {
+  private static List<Finding> cycles(Schema schema) {
     List<Finding> findings = new ArrayList<>();
-    for (SweepOrder.Step step : SweepOrder.read(sql)) {
+    for (SweepOrder.Step step : SweepOrder.of(schema)) {
       if (step.cyclic()) {
         String problem =
             "is in a cycle of foreign keys, so a long chain of rows goes in one statement";
-        step.tables().forEach(table -> findings.add(new Finding(false, table.name(), problem)));
+        step.tables().forEach(table -> findings.add(new Finding(false, table.name, problem)));
       }
     }
     return findings;

@@ -9,10 +9,14 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 
-/** The patrol's scan: each table's pages in turn, with no index, in the order of a sweep. */
+/** The patrol's scan: each table's pages in turn, with no index. */
 final class HeapScan implements RowScan {
   private static final int ROWS_PER_PAGE = 64;
   private static final int ROWS_PER_REMOVAL = 1024;
@@ -23,16 +27,17 @@ final class HeapScan implements RowScan {
           + " FROM CAST(?::bigint AS regclass) r";
 
   private static final String ROWS =
-      "SELECT %1$s, t.cenotaph_generation, t.ctid::text FROM ONLY %2$s t"
-          + " WHERE t.ctid >= ?::tid AND t.ctid < ?::tid AND %1$s IS NOT NULL";
-
-  private static final String REMOVE =
       """
-      WITH gone AS (DELETE FROM ONLY %s t
-        USING unnest(?::text[], ?::text[], ?::bigint[]) w (place, subject, generation)
-        WHERE t.ctid = w.place::tid AND %s = w.subject AND t.cenotaph_generation = w.generation
-          AND %s RETURNING 1)
-      SELECT count(*) FROM gone""";
+      SELECT c.subject, c.generation, t.ctid::text FROM (
+        SELECT t.ctid, %s FROM ONLY %s t WHERE t.ctid >= ?::tid AND t.ctid < ?::tid AND NOT (%s) OFFSET 0) t,
+      LATERAL (%s) c""";
+
+  /** Other owners' dead claims are left out, because the row is not theirs to lose. */
+  private static final String JOINED_CLAIMS =
+      """
+      (SELECT DISTINCT subject, generation, true FROM (%1$s) c WHERE %2$s)
+      UNION ALL (SELECT * FROM (%1$s) c WHERE standing AND generation = coalesce(
+        (SELECT f.generation FROM cenotaph.fence f WHERE f.subject = c.subject), 1) LIMIT 1)""";
 
   /** A rewritten table has a new file, and is begun again. */
   private record Place(long table, long file, long page, long pages) {
@@ -53,11 +58,13 @@ final class HeapScan implements RowScan {
   }
 
   private final Database.Link scans;
-  private final Database.Link sweeps;
+  private final Sweeps sweeps;
+  private final Unnameable unnameable;
 
-  HeapScan(Database database, Database.Link sweeps) throws IOException {
+  HeapScan(Database database, Sweeps sweeps, Unnameable unnameable) throws IOException {
     scans = database.link("patrol");
     this.sweeps = sweeps;
+    this.unnameable = unnameable;
   }
 
   @Override
@@ -65,7 +72,8 @@ final class HeapScan implements RowScan {
     Place saved = cursor.isEmpty() ? new Place(0, 0, 0, 0) : Place.parse(cursor);
     return scans.transaction(
         sql -> {
-          List<Table> tables = SweepOrder.tables(sql);
+          Schema schema = Schema.read(sql);
+          List<Table> tables = Table.all(sql, schema);
           int at = Math.max(0, tables.stream().map(Table::oid).toList().indexOf(saved.table));
           for (; at < tables.size(); at++) {
             Table table = tables.get(at);
@@ -77,60 +85,70 @@ final class HeapScan implements RowScan {
               long end = Math.min(from.pages, from.page + Math.max(1, limit / ROWS_PER_PAGE));
               String next = new Place(from.table, from.file, end, from.pages).cursor();
               double covered = (at + (double) end / from.pages) / tables.size();
-              return new Stretch(rows(sql, table, from.page, end), next, next, covered);
+              return new Stretch(rows(sql, schema, table, from.page, end), next, next, covered);
             }
           }
+          unnameable.passEnded();
           return Stretch.last(List.of());
         });
   }
 
-  private static List<Row> rows(Sql sql, Table table, long page, long end) throws SQLException {
+  private List<Row> rows(Sql sql, Schema schema, Table table, long page, long end)
+      throws SQLException {
+    PersonalTable root = table.root();
+    Claims claims = new Claims();
+    Retention retention = new Retention(schema, claims, false);
+    String query =
+        ROWS.formatted(
+            Quote.list(root.judgedColumns(), column -> column.in("t")),
+            table.name(),
+            retention.mayKeep(root)
+                ? "CASE WHEN %s THEN %s ELSE false END"
+                    .formatted(claims.anyPending(root, "t"), retention.everKept(root, "t"))
+                : "false",
+            Quote.join(
+                root.links,
+                " UNION ALL ",
+                link ->
+                    link instanceof Link.Via
+                        ? JOINED_CLAIMS.formatted(claims.of(link, "t"), claims.pending(link, "t"))
+                        : claims.of(link, "t")));
+    sql.followIndexes();
     List<Row> rows =
         sql.list(
-            ROWS.formatted(table.subject(), table.name()),
+            query,
             row ->
                 new Row(
-                    row.getString(1),
-                    row.getLong(2),
-                    ByteString.copyFromUtf8(table.oid() + row.getString(3))),
+                    row.getString(1), row.getLong(2), ByteString.copyFromUtf8(row.getString(3))),
             "(" + page + ",0)",
             "(" + end + ",0)");
-    rows.removeIf(row -> Ids.flaw(row.subject()) != null);
+    if (rows.removeIf(row -> Ids.flaw(row.subject()) != null) && !root.directLinks().isEmpty()) {
+      unnameable.foundIn(root.name);
+    }
     return rows;
   }
 
   /** A sweep comes first, because other rows of the subject may refer to these. */
   @Override
   public long remove(List<Row> rows) throws IOException {
-    List<Target> targets =
-        rows.stream().map(row -> new Target(row.subject(), row.generation())).distinct().toList();
+    Map<Target, Set<String>> places = new LinkedHashMap<>();
+    for (Row row : rows) {
+      places
+          .computeIfAbsent(new Target(row.subject(), row.generation()), first -> new HashSet<>())
+          .add('"' + row.locator().toStringUtf8() + '"');
+    }
+    List<Target> targets = List.copyOf(places.keySet());
     long removed = 0;
     long batch;
     do {
-      batch =
-          LongStream.of(sweeps.transaction(sql -> Sweeper.sweep(sql, targets, ROWS_PER_REMOVAL)))
-              .sum();
+      batch = LongStream.of(sweeps.sweep(targets, ROWS_PER_REMOVAL)).sum();
       removed += batch;
     } while (batch >= ROWS_PER_REMOVAL);
-    return removed + sweeps.transaction(sql -> removeByPlace(sql, rows));
-  }
-
-  private static long removeByPlace(Sql sql, List<Row> rows) throws SQLException {
-    long removed = 0;
-    List<Table> tables = SweepOrder.tables(sql);
-    Sweeper.begin(sql);
-    for (Table table : tables) {
-      ByteString prefix = ByteString.copyFromUtf8(table.oid() + "(");
-      List<Row> here = rows.stream().filter(row -> row.locator().startsWith(prefix)).toList();
-      removed +=
-          sql.number(
-              REMOVE.formatted(table.name(), table.subject(), Sweeper.NOT_LIVE),
-              here.stream()
-                  .map(row -> row.locator().substring(prefix.size() - 1).toStringUtf8())
-                  .toArray(String[]::new),
-              here.stream().map(Row::subject).toArray(String[]::new),
-              here.stream().mapToLong(Row::generation).toArray());
-    }
-    return removed;
+    return removed
+        + sweeps.sweepPlaces(
+            new Targets(
+                targets,
+                target -> Long.MAX_VALUE,
+                target -> "{" + String.join(",", places.getOrDefault(target, Set.of())) + "}"));
   }
 }

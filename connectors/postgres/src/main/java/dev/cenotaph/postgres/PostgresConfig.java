@@ -1,27 +1,85 @@
 package dev.cenotaph.postgres;
 
+import static com.fasterxml.jackson.annotation.JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /**
  * A team's description of its database.
  *
- * @param url a JDBC URL for a superuser, straight to the primary and not through a pooler
+ * @param url a JDBC URL, straight to the primary and not through a pooler
+ * @param tables those whose rows belong to subjects
+ * @param impersonal all the others, each as SCHEMA.TABLE or SCHEMA.*
  * @param accept tables and roles whose warnings the team has read and accepts
  * @param purgeByRewriting lets a purge rewrite the tables, which locks each one meanwhile
  */
 public record PostgresConfig(
-    String url, List<Listed> tables, @Nullable List<String> accept, boolean purgeByRewriting) {
-  /** A table, named as in SQL, and the exact name of the column that holds its subject. */
-  public record Listed(String name, String subject) {
+    String url,
+    List<Listed> tables,
+    List<String> impersonal,
+    @Nullable List<String> accept,
+    boolean purgeByRewriting) {
+  /**
+   * A personal table. Tables are named as in SQL, and columns exactly.
+   *
+   * @param subject the columns that hold an owner's id
+   * @param anonymize if given, an erased row stays, with these columns set to null
+   * @param generationColumn whether attach adds one. By default it does, unless that would break a
+   *     trigger which copies whole rows.
+   */
+  public record Listed(
+      String name,
+      @JsonFormat(with = ACCEPT_SINGLE_VALUE_AS_ARRAY) List<String> subject,
+      @JsonFormat(with = ACCEPT_SINGLE_VALUE_AS_ARRAY) List<Via> via,
+      @Nullable List<String> anonymize,
+      @Nullable Keep keep,
+      @Nullable Boolean generationColumn) {
     public Listed {
-      checkArgument(name != null && subject != null, "a table needs a name and a subject");
+      subject = given(subject, "subject");
+      via = given(via, "via");
+      anonymize = anonymize == null ? null : given(anonymize, "anonymize");
+      checkArgument(
+          name != null && subject.size() + via.size() > 0,
+          "a table needs a name, and a subject or a via");
+    }
+
+    /** A table with one subject column, whose erased rows are deleted. */
+    public static Listed of(String name, String subject) {
+      return new Listed(name, List.of(subject), List.of(), null, null, null);
+    }
+  }
+
+  /** A row belongs to whoever owns the rows of {@code table} that it joins {@code on} columns. */
+  public record Via(String table, Map<String, String> on) {
+    public Via {
+      checkArgument(
+          table != null
+              && on != null
+              && !on.isEmpty()
+              && on.values().stream().allMatch(Objects::nonNull),
+          "a via needs a table, and \"on\", which maps this table's columns to that table's");
+      on = new TreeMap<>(on);
+    }
+  }
+
+  /**
+   * An erased row stays, hidden, for a PostgreSQL interval after the time in the column {@code
+   * from}. Without that time, the interval runs from the erasure.
+   */
+  public record Keep(@JsonProperty("for") String period, @Nullable String from, String why) {
+    public Keep {
+      checkArgument(
+          period != null && why != null && !why.isBlank(), "a keep needs \"for\" and \"why\"");
     }
   }
 
@@ -33,9 +91,9 @@ public record PostgresConfig(
             && url.matches("jdbc:postgresql:(//[^/?]*/)?[^/?]*(\\?.*)?")
             && Driver.parseURL(url, null) != null,
         "url must be like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
-    checkArgument(
-        tables != null && !tables.isEmpty() && tables.stream().allMatch(Objects::nonNull),
-        "tables must list at least one table");
+    tables = given(tables, "tables");
+    checkArgument(!tables.isEmpty(), "tables must list at least one table");
+    impersonal = given(impersonal, "impersonal");
   }
 
   public static PostgresConfig read(Path file) {
@@ -44,5 +102,16 @@ public record PostgresConfig(
 
   boolean accepts(String object) {
     return accept != null && accept.contains(object);
+  }
+
+  private static <T> List<T> given(@Nullable List<T> list, String field) {
+    if (list == null) {
+      return List.of();
+    }
+    checkArgument(
+        list.stream().filter(Objects::nonNull).distinct().count() == list.size(),
+        "%s has a null, or the same thing twice",
+        field);
+    return List.copyOf(list);
   }
 }

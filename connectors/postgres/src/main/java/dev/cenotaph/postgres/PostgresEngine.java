@@ -3,17 +3,22 @@ package dev.cenotaph.postgres;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.MirroredEngine;
+import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Sweeps and progress on one connection, and fences and the lease on another. */
-final class PostgresEngine implements MirroredEngine {
+final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
   private static final String ADD_FENCES =
       """
       MERGE INTO cenotaph.fence f USING (
@@ -22,7 +27,9 @@ final class PostgresEngine implements MirroredEngine {
         GROUP BY 1) added ON f.subject = added.subject
       WHEN NOT MATCHED THEN INSERT VALUES (added.subject, added.generation, added.position)
       WHEN MATCHED AND f.position < added.position THEN UPDATE
-      SET generation = greatest(f.generation, added.generation), position = added.position""";
+      SET generation = greatest(f.generation, added.generation), position = added.position,
+        erased_at = CASE WHEN added.generation > f.generation + f.erased::integer THEN now()
+          ELSE f.erased_at END""";
 
   /** One look-up for each subject: a hash index cannot serve "= ANY" without a bitmap scan. */
   private static final String NEWEST_FENCE =
@@ -30,38 +37,96 @@ final class PostgresEngine implements MirroredEngine {
       SELECT coalesce(max((SELECT position FROM cenotaph.fence WHERE subject = wanted)), 0)
       FROM unnest(?::text[]) wanted""";
 
-  private final Database.Link sweeps;
+  private static final String REMIND =
+      """
+      INSERT INTO cenotaph.reminder SELECT * FROM unnest(?::bigint[], ?::bigint[])
+      ON CONFLICT (position) DO UPDATE SET due_ms = excluded.due_ms RETURNING 1""";
+
+  private static final String DROP_REMINDERS =
+      """
+      DELETE FROM cenotaph.reminder USING unnest(?::bigint[], ?::bigint[]) given (first, last)
+      WHERE position BETWEEN first AND last RETURNING 1""";
+
+  private static final String DUE =
+      "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
+
+  private final Database database;
+  private final Database.Link link;
   private final Database.Link fences;
+  private final Sweeps sweeps;
   private final AtomicLong published = new AtomicLong();
   private final OpenWriters writers = new OpenWriters(published::get);
-  private volatile Positions progress;
+  private volatile Positions progress = Positions.NONE;
 
-  PostgresEngine(Database database) throws IOException {
-    sweeps = database.link("sweeper");
+  PostgresEngine(Database database, PostgresConfig config) throws IOException {
+    this.database = database;
+    link = database.patientLink("sweeper");
     fences = database.link("fences");
-    progress =
-        Database.decode(
-            sweeps.transaction(
-                sql -> sql.one("SELECT progress FROM cenotaph.state", row -> row.getBytes(1))));
+    sweeps = new Sweeps(link, config);
   }
 
-  Database.Link sweeps() {
+  Sweeps sweeps() {
     return sweeps;
   }
 
   @Override
+  public void shutOutEarlierWriters() throws IOException {
+    database.claim();
+    try {
+      database.control().transaction(Doctor::tryLink);
+    } catch (IOException e) {
+      throw new IOException("The database " + Doctor.linkProblem(e), e);
+    }
+    progress =
+        Database.decode(
+            link.transaction(
+                sql -> sql.one("SELECT progress FROM cenotaph.state", row -> row.getBytes(1))));
+  }
+
+  @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    Object subjects = targets.stream().map(Target::subject).toArray(String[]::new);
-    return sweeps.transaction(
+    Object subjects = Targets.of(targets).subjects();
+    link.transaction(
         sql -> {
           writers.await(sql, sql.number(NEWEST_FENCE, subjects));
-          return Sweeper.sweep(sql, targets, limit);
+          return true;
+        });
+    return sweeps.sweep(targets, limit);
+  }
+
+  @Override
+  public void remind(Map<Long, Long> dueAtMsByPosition) throws IOException {
+    Object positions = dueAtMsByPosition.keySet().toArray(Long[]::new);
+    Object times = dueAtMsByPosition.values().toArray(Long[]::new);
+    link.transaction(sql -> sql.texts(REMIND, positions, times));
+  }
+
+  @Override
+  public void dropReminders(Positions positions) throws IOException {
+    List<Long> firsts = new ArrayList<>();
+    List<Long> lasts = new ArrayList<>();
+    positions.forEachRange(
+        (first, last) -> {
+          firsts.add(first);
+          lasts.add(last);
+        });
+    link.transaction(
+        sql -> {
+          sql.followIndexes();
+          return sql.texts(DROP_REMINDERS, firsts.toArray(Long[]::new), lasts.toArray(Long[]::new));
         });
   }
 
   @Override
+  public Positions due(long throughMs, int limit) throws IOException {
+    List<Long> due =
+        link.transaction(sql -> sql.list(DUE, row -> row.getLong(1), throughMs, limit));
+    return Positions.of(due.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  @Override
   public void commit(Positions saved) throws IOException {
-    sweeps.save("progress = ?", Database.encode(saved));
+    link.save("progress = ?", Database.encode(saved));
     progress = saved;
   }
 
@@ -98,6 +163,9 @@ final class PostgresEngine implements MirroredEngine {
               position - added.size(),
               added.stream().map(Fence::getSubject).toArray(String[]::new),
               added.stream().mapToLong(Fence::getGeneration).toArray());
+          if (added.stream().anyMatch(fence -> !Generations.isTombstone(fence.getGeneration()))) {
+            sql.run("SELECT cenotaph_private.adopt()");
+          }
           return true;
         },
         "installed_by = pg_current_xact_id(), position = greatest(position, ?),"
@@ -118,14 +186,16 @@ final class PostgresEngine implements MirroredEngine {
   public void grant(Supplier<Duration> left) throws IOException {
     fences.transaction(
         sql -> {
-          long now = sql.number("SELECT cenotaph.epoch() + cenotaph.now_ms()");
+          // Every fence is in, so any row that can be adopted has been.
+          long now =
+              sql.number(
+                  "WITH done AS (DELETE FROM cenotaph.adopting) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
         });
   }
 
-  /** Unguarded, because a database that has been rolled back needs it most. */
   @Override
   public void revoke() throws IOException {
-    fences.stepwise(sql -> sql.number("SELECT setval('cenotaph.lease', cenotaph.epoch())"));
+    fences.evenIfRewound(sql -> sql.number("SELECT setval('cenotaph.lease', cenotaph.epoch())"));
   }
 }

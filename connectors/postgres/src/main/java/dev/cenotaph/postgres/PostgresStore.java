@@ -3,14 +3,11 @@ package dev.cenotaph.postgres;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.agent.Agent;
-import dev.cenotaph.agent.ExternalStore;
-import dev.cenotaph.core.Io;
+import dev.cenotaph.agent.SharedStore;
 import dev.cenotaph.http.Node;
-import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Identity;
-import dev.cenotaph.participant.MirroredEngine;
-import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -25,35 +22,28 @@ import java.util.Map;
 import java.util.Optional;
 
 /** An attached PostgreSQL database, as its agent sees it. */
-public final class PostgresStore implements ExternalStore {
+public final class PostgresStore implements SharedStore {
   private static final String REFUSALS =
       "SELECT boot_id, id, subject, reason, expected, observed, at_ms FROM cenotaph.refusal"
           + " ORDER BY id LIMIT 4096";
 
-  private static final String BACKUPS =
-      "SELECT id, taken_at, expires_at, swept, purged FROM cenotaph.backup ORDER BY taken_at";
-
   private final Database database;
   private final PostgresEngine engine;
-  private final Verifier verifier;
+  private final Inspector verifier;
   private final RowReader reader;
   private final Custody custody;
 
   private PostgresStore(PostgresConfig config, Database database) throws IOException {
     this.database = database;
-    try {
-      database.control().transaction(Doctor::tryLink);
-    } catch (IOException e) {
-      throw new IOException("The database " + Doctor.linkProblem(e), e);
-    }
-    engine = new PostgresEngine(database);
-    verifier = new PostgresVerifier(database, new Doctor(config));
+    engine = new PostgresEngine(database, config);
+    Unnameable unnameable = new Unnameable();
+    verifier = new PostgresVerifier(database, new Doctor(config), unnameable);
     reader = new RowReader(database);
     custody =
         new Custody(
-            new HeapScan(database, engine.sweeps()),
+            new HeapScan(database, engine.sweeps(), unnameable),
             new Rewrite(database, config.purgeByRewriting()),
-            this::backups);
+            new Backups(database.control()));
   }
 
   /** Starts a node's agent for the database. */
@@ -77,12 +67,12 @@ public final class PostgresStore implements ExternalStore {
   }
 
   @Override
-  public MirroredEngine engine() {
+  public PostgresEngine engine() {
     return engine;
   }
 
   @Override
-  public Verifier verifier() {
+  public Inspector verifier() {
     return verifier;
   }
 
@@ -144,24 +134,20 @@ public final class PostgresStore implements ExternalStore {
     database.control().transaction(sql -> sql.texts(delete, shipped.getBootId(), ids));
   }
 
-  private List<BackupCatalog.Entry> backups() throws IOException {
-    return database
-        .control()
-        .transaction(
-            sql ->
-                sql.list(
-                    BACKUPS,
-                    row -> {
-                      byte[] swept = row.getBytes(4);
-                      byte[] purged = row.getBytes(5);
-                      return new BackupCatalog.Entry(
-                          row.getString(1),
-                          row.getTimestamp(2).toInstant().toEpochMilli(),
-                          row.getTimestamp(3).toInstant().toEpochMilli(),
-                          Io.call(() -> Database.decode(swept)),
-                          Io.call(() -> Database.decode(purged)),
-                          0);
-                    }));
+  @Override
+  public void beat() throws IOException {
+    database.control().transaction(sql -> sql.number("SELECT nextval('cenotaph.heartbeat')"));
+  }
+
+  @Override
+  public String lastBeat() throws IOException {
+    String read = "SELECT concat(pg_sequence_last_value('cenotaph.heartbeat'))";
+    return database.control().stepwise(sql -> sql.texts(read)).get(0);
+  }
+
+  @Override
+  public Optional<String> lineage() {
+    return Optional.of(database.lineage());
   }
 
   @Override

@@ -25,7 +25,8 @@ final class Rewrite implements Purger {
   private static final String DROP_SAMPLES =
       """
       DELETE FROM pg_statistic WHERE starelid IN (SELECT relation FROM cenotaph.member UNION
-        SELECT indexrelid FROM pg_index JOIN cenotaph.member ON relation = indrelid);
+        SELECT indexrelid FROM pg_index JOIN cenotaph.member ON relation = indrelid
+        UNION SELECT 'cenotaph.hint'::regclass);
       DELETE FROM pg_statistic_ext_data WHERE stxoid IN (
         SELECT oid FROM pg_statistic_ext JOIN cenotaph.member ON relation = stxrelid)""";
 
@@ -61,6 +62,9 @@ final class Rewrite implements Purger {
     if (!allowed) {
       decline(throttle);
     }
+    if (!link.transaction(sql -> sql.holds("SELECT current_setting('is_superuser')::boolean"))) {
+      throw new IOException("A purge rewrites the catalogue's statistics, so it needs a superuser");
+    }
     List<Table> tables = link.transaction(Rewrite::resample);
     link.stepwise(
         sql -> {
@@ -69,7 +73,7 @@ final class Rewrite implements Purger {
             throttle.rest();
             sql.script("VACUUM (FULL) " + table.name());
           }
-          sql.script("VACUUM (FULL) pg_statistic, pg_statistic_ext_data");
+          sql.script("VACUUM (FULL) cenotaph.hint, pg_statistic, pg_statistic_ext_data");
           overwriteLog(sql, throttle);
           return true;
         });
@@ -90,7 +94,7 @@ final class Rewrite implements Purger {
     for (String table : sql.texts("SELECT DISTINCT relation::text FROM cenotaph.member")) {
       sql.script("ANALYZE " + table);
     }
-    return Table.all(sql);
+    return Table.all(sql, Schema.read(sql));
   }
 
   private static void awaitOldSnapshots(Sql sql, Throttle throttle)

@@ -2,7 +2,6 @@ package dev.cenotaph.postgres;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Json;
@@ -25,18 +24,21 @@ final class RowReader {
 
   private static final String KEY_COLUMNS =
       """
-      SELECT 't.' || quote_ident(attname), format_type(atttypid, atttypmod)
+      SELECT quote_ident(attname), format_type(atttypid, atttypmod)
       FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
       WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts
         AND attrelid = indrelid AND attnum = number ORDER BY n""";
 
   private static final String ROWS =
       """
-      SELECT to_json(ARRAY[?, %s])::text, t.cenotaph_generation,
-        (to_jsonb(t.*) - 'cenotaph_generation')::text
-      FROM ONLY %s t WHERE %s AND %s ORDER BY %s LIMIT ?""";
+      SELECT to_json(ARRAY[%s, %s])::text, t." generation", (to_jsonb(t." row") - %s::text[])::text
+      FROM w, LATERAL (SELECT * FROM (%s) t WHERE %s ORDER BY %s LIMIT ?) t ORDER BY %6$s""";
 
-  private record Column(String name, String type) {}
+  /** A joined row has no generation of its own. */
+  private static final String LIVE_GENERATION =
+      "coalesce((SELECT generation FROM cenotaph.fence f WHERE f.subject = w.subject), 1)";
+
+  private record KeyPart(String name, String type) {}
 
   /** One subject's rows whose keys compare so with {@code key}, or all if it is empty. */
   private record Range(String subject, String comparison, List<String> key, int limit) {}
@@ -52,7 +54,8 @@ final class RowReader {
     Page page = new Page(limit);
     return link.transaction(
         sql -> {
-          List<Table> tables = Table.all(sql);
+          List<Table> tables = Table.all(sql, Schema.read(sql));
+          sql.followIndexes();
           int first = after.isEmpty() ? 0 : indexOf(tables, after);
           for (int i = first; i < tables.size() && !page.full(); i++) {
             read(
@@ -69,7 +72,8 @@ final class RowReader {
     List<String> parts = parse(key);
     return link.transaction(
         sql -> {
-          List<Table> tables = Table.all(sql);
+          List<Table> tables = Table.all(sql, Schema.read(sql));
+          sql.followIndexes();
           List<Row> rows = new ArrayList<>();
           read(
               sql,
@@ -82,27 +86,48 @@ final class RowReader {
 
   private static void read(Sql sql, Table table, Range range, Predicate<Row> wantsMore)
       throws SQLException {
-    if (!table.type().canHold(range.subject)) {
-      return;
-    }
-    List<Column> key =
-        sql.list(KEY_COLUMNS, row -> new Column(row.getString(1), row.getString(2)), table.oid());
+    List<KeyPart> key =
+        sql.list(KEY_COLUMNS, row -> new KeyPart(row.getString(1), row.getString(2)), table.oid());
     if (key.isEmpty()) {
-      key.add(new Column("t.ctid", "tid"));
+      key.add(new KeyPart("ctid", "tid"));
     }
-    String order = key.stream().map(Column::name).collect(joining(", "));
-    List<Object> values = new ArrayList<>(List.of(table.name(), range.subject, range.subject));
+    String order = Quote.list(key, part -> "t." + part.name);
+    List<Object> values = new ArrayList<>();
     String bound = "true";
     if (!range.key.isEmpty()) {
       checkArgument(range.key.size() == key.size() + 1, "That is no key of %s", table.name());
       values.addAll(range.key.subList(1, range.key.size()));
-      String given = key.stream().map(column -> "?::" + column.type).collect(joining(", "));
+      String given = Quote.list(key, part -> "?::" + part.type);
       bound = "(%s) %s (%s)".formatted(order, range.comparison, given);
     }
     values.add(range.limit);
-    String texts = key.stream().map(column -> column.name + "::text").collect(joining(", "));
-    sql.stream(
-        ROWS.formatted(texts, table.name(), table.belongsTo("?"), bound, order),
+    PersonalTable root = table.root();
+    Claims claims = new Claims();
+    String rows =
+        new OwnedRows(claims, OwnedRows.Scope.LIVE)
+            .select(
+                root,
+                "ONLY " + table.name(),
+                link ->
+                    "%s, t.*::%s AS \" row\", %s AS \" generation\""
+                        .formatted(
+                            order,
+                            table.name(),
+                            link instanceof Link.Direct direct
+                                ? claims.generation(direct, "t")
+                                : LIVE_GENERATION),
+                "true");
+    String query =
+        ROWS.formatted(
+            Quote.text(table.name()),
+            Quote.list(key, part -> "t." + part.name + "::text COLLATE \"C\""),
+            "ARRAY[" + Quote.list(root.rule.addedColumns(), Quote::text) + "]",
+            rows,
+            bound,
+            order);
+    Targets.allOf(range.subject).stream(
+        sql,
+        query,
         found -> {
           ByteString value = ByteString.copyFromUtf8(found.getString(3));
           return wantsMore.test(
@@ -114,7 +139,7 @@ final class RowReader {
                   .setSize(value.size())
                   .build());
         },
-        values.toArray());
+        values);
   }
 
   private static List<String> parse(String key) {

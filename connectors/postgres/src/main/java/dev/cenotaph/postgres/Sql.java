@@ -99,6 +99,14 @@ final class Sql implements Closeable {
     }
   }
 
+  /**
+   * For the rest of the transaction. The planner cannot tell how many keys a subject has, and would
+   * read whole tables on a wrong guess.
+   */
+  void followIndexes() throws SQLException {
+    script("SET LOCAL enable_seqscan = off; SET LOCAL enable_mergejoin = off");
+  }
+
   void run(String statement, Object... values) throws SQLException {
     try (PreparedStatement prepared = prepare(statement, values)) {
       prepared.execute();
@@ -143,6 +151,20 @@ final class Sql implements Closeable {
 
   boolean holds(String query, Object... values) throws SQLException {
     return one(query, row -> row.getBoolean(1), values);
+  }
+
+  /** For a query that quotes the team's own SQL, in which a question mark is no parameter. */
+  boolean holdsPlain(String query) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      try (ResultSet rows = statement.executeQuery(query)) {
+        return rows.next() && rows.getBoolean(1);
+      }
+    }
+  }
+
+  static List<String> texts(ResultSet row, String arrayColumn) throws SQLException {
+    return List.of((String[]) row.getArray(arrayColumn).getArray());
   }
 
   List<String> texts(String query, Object... values) throws SQLException {

@@ -1,6 +1,7 @@
 -- What breaks the fence: each row is an object and what is wrong with it.
 WITH RECURSIVE member AS (
-  SELECT m.root, m.subject, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
+  SELECT m.root, a.columns, a.triggers, a.policy_judges_writes, c.* FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
+  JOIN pg_class c ON c.oid = m.relation),
 -- Views and rules that pass a write on, with their owner's rights.
 passage AS NOT MATERIALIZED (
   SELECT v.oid, v.relowner, d.refobjid AS onto, r.ev_type = '4' AS on_delete
@@ -16,15 +17,16 @@ door (oid, on_delete, target, owner) AS (
   UNION
   SELECT p.oid, p.on_delete, target, owner FROM door JOIN passage p ON onto = door.oid
   WHERE pg_relation_is_updatable(door.oid, false) <> 0)
-SELECT 'table ' || relation::oid, 'was attached and has been dropped; attach again'
+SELECT rule #>> '{listed,name}', 'was dropped or restored since it was attached; attach again'
 FROM cenotaph.attached WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation)
 UNION ALL
 SELECT oid::regclass::text, 'is a foreign table, which cannot be fenced'
 FROM member WHERE relkind = 'f'
 UNION ALL
-SELECT oid::regclass::text, 'has lost its subject or generation column; attach again'
-FROM member m WHERE 2 <> (SELECT count(*) FROM pg_attribute WHERE attrelid = m.oid
-  AND (attname = subject OR (attname = 'cenotaph_generation' AND attnotnull)))
+SELECT oid::regclass::text, format('has lost its column %I; attach again', needed)
+FROM member m, unnest(columns) needed
+WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = m.oid AND attname = needed
+  AND (attnotnull OR attname !~ '^cenotaph_(generation|since)'))
 UNION ALL
 SELECT oid::regclass::text, 'has row-level security disabled or not forced; attach again'
 FROM member WHERE NOT (relrowsecurity AND relforcerowsecurity)
@@ -33,12 +35,13 @@ SELECT oid::regclass::text, 'has lost the policy cenotaph_fence, or it was alter
 FROM member m WHERE NOT EXISTS (
   SELECT FROM pg_policy p WHERE polrelid = m.oid AND polname = 'cenotaph_fence'
     AND NOT polpermissive AND polcmd = '*' AND polroles = '{0}'
-    AND strpos(polqual::text, ':funcid ' || 'cenotaph.shows'::regproc::oid || ' ') > 0
-    AND strpos(polwithcheck::text, ':funcid ' || 'cenotaph.admit'::regproc::oid || ' ') > 0)
+    AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0
+    AND (NOT policy_judges_writes
+      OR strpos(polwithcheck::text, ':funcid ' || 'cenotaph_private.admit'::regproc::oid || ' ') > 0))
 UNION ALL
-SELECT oid::regclass::text, 'has the trigger zzz_cenotaph missing or not always enabled; attach again'
-FROM member m WHERE NOT EXISTS (
-  SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgname = 'zzz_cenotaph' AND tgenabled = 'A')
+SELECT oid::regclass::text, format('has the trigger %s missing or not always enabled; attach again', needed)
+FROM member m, unnest(triggers) needed WHERE NOT EXISTS (
+  SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgname = needed AND tgenabled = 'A')
 UNION ALL
 -- Bits 1 and 2 are ROW and BEFORE, and 4 and 16 are INSERT and UPDATE.
 SELECT m.oid::regclass::text, format('has the trigger %I, which can change a row after it is judged; '
@@ -56,7 +59,12 @@ FROM door WHERE EXISTS (
         OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = door.oid AND ev_type <> '1') END)
 UNION ALL
 SELECT 'cenotaph', 'is an event trigger that must be enabled, to fence new partitions'
-WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph' AND evtenabled IN ('A', 'O'))
+WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cenotaph', 'cenotaph_start')
+  AND evtenabled NOT IN ('A', 'O'))
+UNION ALL
+SELECT DISTINCT relation::text, 'shows erased rows, because its owner bypasses row-level security; '
+  'attach again, set security_invoker on it, or change its owner'
+FROM cenotaph_private.open_view WHERE privilege = 'SELECT'
 UNION ALL
 SELECT name, 'is off, so a crash can keep the progress and bring back swept rows'
 FROM unnest(ARRAY['fsync']) name WHERE current_setting(name) = 'off'

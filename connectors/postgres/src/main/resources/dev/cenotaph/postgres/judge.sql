@@ -1,119 +1,75 @@
--- Judging writes and reads. A refusal must outlast its transaction's rollback, and an old snapshot
--- must meet new fences, so both go through a second, short-lived connection to this database.
-CREATE SCHEMA cenotaph_link;
-CREATE EXTENSION IF NOT EXISTS dblink SCHEMA cenotaph_link;
-CREATE TABLE cenotaph_link.login (role name PRIMARY KEY, password text NOT NULL);
+-- Judging reads and writes. Each table's own rules, in the schema cenotaph_rules, come here when a
+-- row is anything but plainly live.
 
-CREATE TABLE cenotaph.refusal (
-  id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-  boot_id bigint NOT NULL,
-  at_ms bigint NOT NULL DEFAULT cenotaph.now_ms(),
-  subject text NOT NULL,
-  reason text NOT NULL,
-  expected bigint NOT NULL,
-  observed bigint NOT NULL
-);
-
--- Dumps hold no roles, so the agent calls this at each start. The role has no privileges. Its
--- password stays, because a transaction with an older snapshot would still use the old one.
-CREATE FUNCTION cenotaph.renew_link() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  role_name name := 'cenotaph_' || (SELECT oid FROM pg_database WHERE datname = current_database());
-  password text := coalesce((SELECT l.password FROM cenotaph_link.login l WHERE l.role = role_name),
-    gen_random_uuid()::text);
-BEGIN
-  IF to_regrole(role_name) IS NULL THEN
-    EXECUTE format('CREATE ROLE %I LOGIN', role_name);
-  END IF;
-  EXECUTE format('ALTER ROLE %I PASSWORD %L', role_name, password);
-  EXECUTE format('ALTER ROLE %I SET idle_session_timeout = 1000', role_name);
-  EXECUTE format('ALTER ROLE %I SET statement_timeout = 5000', role_name);
-  EXECUTE format('ALTER ROLE %I SET synchronous_commit = on', role_name);
-  EXECUTE format('ALTER ROLE %I SET default_transaction_read_only = off', role_name);
-  EXECUTE format('ALTER ROLE %I SET default_transaction_isolation = ''read committed''', role_name);
-  IF NOT has_database_privilege(role_name, current_database(), 'CONNECT') THEN
-    EXECUTE format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), role_name);
-  END IF;
-  DELETE FROM cenotaph_link.login;
-  INSERT INTO cenotaph_link.login VALUES (role_name, password);
-END $$;
-
--- Runs a query of one value outside the caller's transaction. The server closes the link once it
--- has been idle for a second, so the first attempt may find it gone.
-CREATE FUNCTION cenotaph_link.ask(query text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-  home text := (SELECT extnamespace::regnamespace FROM pg_extension WHERE extname = 'dblink');
-  linked boolean;
-  answer text;
-BEGIN
-  EXECUTE format('SELECT ''cenotaph'' = ANY (%s.dblink_get_connections())', home) INTO linked;
-  IF linked THEN
-    BEGIN
-      EXECUTE format('SELECT * FROM %s.dblink($1, $2) AS one (answer text)', home)
-        INTO answer USING 'cenotaph'::text, query;
-      RETURN answer;
-    EXCEPTION WHEN OTHERS THEN
-      EXECUTE format('SELECT %s.dblink_disconnect($1)', home) USING 'cenotaph'::text;
-    END;
-  END IF;
-  EXECUTE format('SELECT %s.dblink_connect($1, $2)', home) USING 'cenotaph'::text, (
-    SELECT format('host=127.0.0.1 port=%s dbname=''%s'' user=%s password=%s connect_timeout=5',
-      current_setting('port'), regexp_replace(current_database(), E'([\\\\''])', E'\\\\\\1', 'g'),
-      role, password)
-    FROM cenotaph_link.login);
-  EXECUTE format('SELECT * FROM %s.dblink($1, $2) AS one (answer text)', home)
-    INTO answer USING 'cenotaph'::text, query;
-  RETURN answer;
-END $$;
-
-CREATE FUNCTION cenotaph.closed() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION cenotaph.closed() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'cenotaph: this database cannot verify its fences, so it is closed'
     USING ERRCODE = 'CE002', HINT = 'Retrying is safe. It opens once its agent has caught up.';
 END $$;
 
--- Answers a query about the fences by the newest of them, whatever the caller's snapshot.
-CREATE FUNCTION cenotaph.newest(query text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-  answer text;
+CREATE OR REPLACE FUNCTION cenotaph.generation(subject text) RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF cenotaph.sees_all() THEN
-    EXECUTE query INTO answer;
-    RETURN answer;
-  END IF;
-  BEGIN
-    RETURN cenotaph_link.ask(query);
-  EXCEPTION WHEN OTHERS THEN
-    RAISE 'cenotaph: this snapshot is older than the fences, and they cannot be read: %', SQLERRM
-      USING ERRCODE = 'serialization_failure';
-  END;
+  RETURN coalesce(cenotaph_private.newest('generation', jsonb_build_array(subject))::bigint, 1);
 END $$;
 
-CREATE FUNCTION cenotaph.generation(subject text) RETURNS bigint
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN coalesce(cenotaph.newest(
-  format('SELECT generation FROM cenotaph.fence WHERE subject = %L', subject))::bigint, 1);
+-- For an app that has passed a barrier: fails unless this database has the fences that it gave.
+CREATE OR REPLACE FUNCTION cenotaph.require(least_position bigint) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT cenotaph.leased() THEN
+    PERFORM cenotaph.closed();
+  END IF;
+  IF (SELECT max(position) FROM cenotaph.fence) < least_position
+      AND cenotaph_private.newest('position', NULL)::bigint < least_position THEN
+    PERFORM cenotaph.closed();
+  END IF;
+END $$;
 
--- The subjects fenced after a position, as keys. Null if they are too many to be worth listing.
-CREATE FUNCTION cenotaph.fenced_after(seen bigint) RETURNS jsonb
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN cenotaph.newest(format(
-  'SELECT CASE WHEN count(*) <= 100000 THEN coalesce(jsonb_object_agg(subject, true), ''{}'') END
-   FROM (SELECT subject FROM cenotaph.fence WHERE position > %s LIMIT 100001) f', seen))::jsonb;
+-- States a reopened subject's generation until the transaction ends, for the writes that have no
+-- column to state it in: those that triggers make, and those to a table without one.
+CREATE OR REPLACE FUNCTION cenotaph.carry(subject text, generation bigint) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM set_config('cenotaph.carried', (
+    coalesce(nullif(current_setting('cenotaph.carried', true), ''), '{}')::jsonb
+      || jsonb_build_object(subject, generation))::text, true);
+END $$;
 
 -- Asked once for each statement: the subjects whose fences its snapshot cannot see. Null sends
--- every row to admit() or shows().
-CREATE FUNCTION cenotaph.unseen() RETURNS jsonb STABLE LANGUAGE plpgsql AS $$
+-- every row the slow way. The usual answer needs no privilege, and has a cheap function of its own.
+CREATE OR REPLACE FUNCTION cenotaph_private.none_unseen() RETURNS jsonb STABLE LANGUAGE plpgsql AS $$
 BEGIN
-  IF cenotaph.leased() AND cenotaph.sees_all() THEN
-    RETURN '{}'::jsonb;
-  ELSIF cenotaph.leased() THEN
-    RETURN cenotaph.fenced_after((SELECT max(position) FROM cenotaph.fence));
+  RETURN CASE WHEN cenotaph.leased() AND cenotaph.sees_all() THEN '{}'::pg_catalog.jsonb END;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.unseen() RETURNS jsonb STABLE LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF cenotaph.leased() THEN
+    RETURN cenotaph_private.newest('fenced after', to_jsonb((SELECT max(position) FROM cenotaph.fence)));
   END IF;
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION cenotaph.shows(subject text, observed bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+-- Whether PostgreSQL itself is reading the table to validate a foreign key, for its owner. It must
+-- see the hidden rows, or it would accept a key that they break.
+CREATE OR REPLACE FUNCTION cenotaph_private.validating(relation regclass) RETURNS boolean STABLE
+LANGUAGE plpgsql AS $$
+DECLARE
+  context pg_catalog.text;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF context OPERATOR(pg_catalog.!~~) '%SELECT fk.% pk ON %' THEN
+    RETURN false;
+  END IF;
+  RETURN (SELECT pg_catalog.pg_has_role(relowner, 'USAGE') FROM pg_catalog.pg_class
+    WHERE oid OPERATOR(pg_catalog.=) relation);
+END $$;
+
+-- Whether a claim of this generation is the subject's live one.
+CREATE OR REPLACE FUNCTION cenotaph_private.current(subject text, observed bigint) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT (cenotaph.leased() OR cenotaph.sweeping()) THEN
     PERFORM cenotaph.closed();
@@ -121,47 +77,68 @@ BEGIN
   RETURN subject IS NULL OR (observed % 2 = 1 AND observed = cenotaph.generation(subject));
 END $$;
 
--- Only the link may call this. It stops at a million events that the agent has not taken.
-CREATE FUNCTION cenotaph.record(subject text, reason text, expected bigint, observed bigint)
-RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  -- A restore rewinds the ids. It also starts the server, or else writes this row, anew.
-  boot bigint := (SELECT cenotaph.epoch() + xmin::text::bigint FROM cenotaph_link.login
-    WHERE role = session_user);
-  event bigint;
+-- Whether a join key belonged to a subject who was erased after the row was written.
+CREATE OR REPLACE FUNCTION cenotaph_private.predates(key text[], since bigint) RETURNS boolean STABLE
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF boot IS NULL THEN
-    RAISE insufficient_privilege;
-  ELSIF (SELECT max(id) - min(id) FROM cenotaph.refusal) >= 1000000 THEN
-    RAISE 'too many refusals wait for the agent';
+  RETURN EXISTS (SELECT FROM cenotaph.key k WHERE k.position > since
+    AND k.hash = sha256((SELECT secret FROM cenotaph.secret) || convert_to(predates.key::text, 'UTF8')));
+END $$;
+
+-- A subscriber applies everyone's changes in one stream, and an error would stop it for good.
+CREATE OR REPLACE FUNCTION cenotaph_private.replicating() RETURNS boolean STABLE
+RETURN current_setting('session_replication_role') = 'replica'
+  AND EXISTS (SELECT FROM pg_stat_get_subscription(NULL) WHERE pid = pg_backend_pid());
+
+-- Fires only for an UPDATE that sets a generation column, and notes that for observed(). Otherwise
+-- a stale UPDATE could not be told from a current one, since it inherits the row's generation.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_stated() RETURNS trigger LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  fields jsonb := to_jsonb(NEW);
+BEGIN
+  PERFORM set_config(format('cenotaph.stated_%s_%s', TG_ARGV[0], pg_trigger_depth()),
+    TG_RELID || OLD.ctid::text, true);
+  IF fields ->> TG_ARGV[1] IS NOT NULL THEN
+    PERFORM cenotaph.carry(fields ->> TG_ARGV[1], (fields ->> TG_ARGV[2])::bigint);
   END IF;
-  INSERT INTO cenotaph.refusal (boot_id, subject, reason, expected, observed)
-  VALUES (boot, subject, reason, expected, observed) RETURNING id INTO event;
-  RETURN event;
+  RETURN NEW;
 END $$;
 
--- Waits until the agent has an event on its own disk, where no restore of this database can take
--- it. It gives up if the agent is gone, or has left any event waiting for 3 s.
-CREATE FUNCTION cenotaph.taken(event bigint) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- The generation that a write carries. The place is that of the row which an UPDATE changes, and
+-- the link is null if the table has no generation column.
+CREATE OR REPLACE FUNCTION cenotaph_private.observed(subject text, stored bigint, link text, place text)
+RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  attended boolean := EXISTS (SELECT FROM cenotaph.state, pg_stat_get_activity(coalesce(agent_pid, 0)));
+  nested boolean := pg_trigger_depth() > 1;
+  note text := format('cenotaph.stated_%s_%s', link, pg_trigger_depth());
+  context text;
 BEGIN
-  FOR attempt IN 1..1000 LOOP
-    IF NOT EXISTS (SELECT FROM cenotaph.refusal WHERE id = event) THEN
-      RETURN true;
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF nested AND context LIKE '%UPDATE % WHERE $_%OPERATOR(%' THEN
+    -- A foreign key's action changes the row as it stands, and brings no data of its own.
+    RETURN stored;
+  ELSIF link IS NULL THEN
+    IF cenotaph_private.replicating() THEN
+      RETURN cenotaph.generation(subject);
     END IF;
-    EXIT WHEN NOT attended
-      OR (SELECT at_ms FROM cenotaph.refusal ORDER BY id LIMIT 1) < cenotaph.now_ms() - 3000;
-    PERFORM pg_sleep(0.003);
-  END LOOP;
-  RETURN false;
+  ELSIF place IS NULL THEN
+    IF NOT nested OR stored <> 1 THEN
+      RETURN stored;
+    END IF;
+  ELSIF stored IS NULL OR stored = 1 OR current_setting(note, true) = place THEN
+    PERFORM set_config(note, '', true);
+    RETURN stored;
+  ELSIF NOT nested THEN
+    RETURN 1;
+  END IF;
+  RETURN coalesce((nullif(current_setting('cenotaph.carried', true), '')::jsonb ->> subject)::bigint, 1);
 END $$;
 
--- The whole rule for a write. It returns true, or records the refusal and raises it. Only for a
--- write that a sweep has set off does it return false.
-CREATE FUNCTION cenotaph.admit(subject text, observed bigint) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- The whole rule for a write. It returns true, or records the refusal and raises it. It returns
+-- false, so that the row is dropped, for a write that a sweep has set off or a subscriber applies.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit(subject text, observed bigint) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   expected bigint;
   reason text;
@@ -176,9 +153,11 @@ BEGIN
       WHEN observed < expected THEN 'stale_generation'
       WHEN observed > expected THEN 'future_generation' END;
   ELSE
-    expected := coalesce(
-      (SELECT generation FROM cenotaph.fence f WHERE f.subject = admit.subject COLLATE "C"), 1);
+    expected := coalesce(cenotaph_private.answer('generation', jsonb_build_array(subject))::bigint, 1);
     reason := 'unverified';
+  END IF;
+  IF reason IS NULL AND observed > 1 THEN
+    PERFORM cenotaph.carry(subject, observed);
   END IF;
   IF reason IS NULL OR cenotaph.sweeping() THEN
     RETURN reason IS NULL;
@@ -196,8 +175,38 @@ BEGIN
   END;
   IF reason = 'unverified' THEN
     PERFORM cenotaph.closed();
+  ELSIF reason IN ('erased', 'stale_generation') AND cenotaph_private.replicating() THEN
+    RETURN false;
   END IF;
   RAISE 'cenotaph: write refused: %', reason USING ERRCODE = 'CE001',
     DETAIL = format('The subject is at generation %s, and the write carries %s.', expected, observed),
     HINT = 'Drop this write. Do not retry it with a newer generation.';
+END $$;
+
+-- The same for a row that has its owners by a join. The question gives the best claim to the row:
+-- a live one if there is any. A dead one is excused if the row is a live owner's by another link.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_joined(
+  question text, fields jsonb, key_hash bytea, excused boolean)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  open boolean := cenotaph.leased() OR cenotaph.sweeping();
+  claim jsonb := cenotaph_private.answer(question, fields || to_jsonb(open));
+  newest jsonb;
+BEGIN
+  IF NOT open AND claim IS NULL THEN
+    PERFORM cenotaph.closed();
+  ELSIF open AND NOT cenotaph.sees_all() THEN
+    -- The joined rows may have been written, and even swept, since this snapshot was taken.
+    newest := cenotaph_private.newest(question, fields || 'true');
+    IF claim -> 'live' = 'true' AND newest -> 'live' = 'false' THEN
+      RAISE 'cenotaph: this row''s owner has changed since the transaction began'
+        USING ERRCODE = 'serialization_failure';
+    END IF;
+    claim := coalesce(newest, claim);
+  END IF;
+  IF claim -> 'live' = 'true' THEN
+    UPDATE cenotaph.key SET released = true WHERE hash = key_hash AND NOT released;
+    RETURN true;
+  END IF;
+  RETURN excused OR cenotaph_private.admit(claim ->> 'subject', (claim -> 'generation')::bigint);
 END $$;

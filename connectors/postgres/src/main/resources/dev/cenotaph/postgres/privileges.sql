@@ -6,12 +6,15 @@ BEGIN
   FOR grantee IN SELECT 'PUBLIC' UNION SELECT a.grantee::regrole::text
       FROM pg_default_acl, aclexplode(defaclacl) a WHERE a.grantee NOT IN (0, defaclrole)
         AND defaclrole = (SELECT oid FROM pg_roles WHERE rolname = current_user) LOOP
-    EXECUTE format('REVOKE ALL ON SCHEMA cenotaph, cenotaph_link FROM %1$s;
-      REVOKE ALL ON ALL TABLES IN SCHEMA cenotaph, cenotaph_link FROM %1$s;
-      REVOKE ALL ON ALL SEQUENCES IN SCHEMA cenotaph FROM %1$s', grantee);
+    EXECUTE format('REVOKE ALL ON SCHEMA %2$s FROM %1$s;
+      REVOKE ALL ON ALL TABLES IN SCHEMA %2$s FROM %1$s;
+      REVOKE ALL ON ALL SEQUENCES IN SCHEMA cenotaph FROM %1$s',
+      grantee, 'cenotaph, cenotaph_link, cenotaph_private, cenotaph_rules');
   END LOOP;
 END $$;
 GRANT USAGE ON SCHEMA cenotaph TO PUBLIC;
-GRANT SELECT ON cenotaph.fence, cenotaph.lease, cenotaph.installed_by TO PUBLIC;
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA cenotaph TO PUBLIC;
-REVOKE ALL ON FUNCTION cenotaph.newest FROM PUBLIC;
+GRANT SELECT ON cenotaph.lease, cenotaph.installed_by TO PUBLIC;
+-- Policies use these with the rights of whoever queries, who has no USAGE with which to name them.
+GRANT SELECT ON cenotaph_private.fence TO PUBLIC;
+GRANT SELECT ON ALL TABLES IN SCHEMA cenotaph_rules TO PUBLIC;
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA cenotaph, cenotaph_private, cenotaph_rules TO PUBLIC;

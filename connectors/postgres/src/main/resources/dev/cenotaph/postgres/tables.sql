@@ -1,115 +1,236 @@
--- Fencing tables. Row-level security judges reads and writes for the roles that it binds, inside
--- their own query plans. A trigger judges the writes of every other role, superusers included.
+-- Fencing tables. Row-level security hides rows from the roles that it binds, inside their own query
+-- plans. Triggers judge the writes that it does not, those of superusers included.
 
 -- The attached tables, and their partitions and children.
-CREATE VIEW cenotaph.member AS
-WITH RECURSIVE tree (root, relation, subject) AS (
-  SELECT relation, relation, subject FROM cenotaph.attached
+CREATE OR REPLACE VIEW cenotaph.member AS
+WITH RECURSIVE tree (id, root, relation) AS (
+  SELECT id, relation, relation FROM cenotaph.attached
   UNION
-  SELECT root, inhrelid::regclass, subject FROM tree JOIN pg_inherits ON inhparent = relation)
+  SELECT id, root, inhrelid::regclass FROM tree JOIN pg_inherits ON inhparent = relation)
 SELECT * FROM tree;
 
-CREATE FUNCTION cenotaph.guard(relation regclass, subject name) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
+-- The team's own policies. Those that lay unused when the table was fenced are named in a comment.
+CREATE OR REPLACE VIEW cenotaph_private.team_policy AS
+SELECT polrelid::regclass AS relation, polname, coalesce((
+  SELECT obj_description(a.oid, 'pg_policy')::jsonb ? p.polname FROM pg_policy a
+  WHERE a.polrelid = p.polrelid AND a.polname = 'cenotaph_anyone'), false) AS dormant
+FROM pg_policy p WHERE polname NOT IN ('cenotaph_fence', 'cenotaph_anyone', 'cenotaph_owner');
+
+-- Views that read fenced rows with the rights of an owner who bypasses row-level security, and the
+-- roles which it binds that can use them, directly or through other views.
+CREATE OR REPLACE VIEW cenotaph_private.open_view AS
+WITH RECURSIVE reads AS NOT MATERIALIZED (
+  SELECT v.oid, v.relowner, v.relnamespace, v.reloptions, d.refobjid AS source
+  FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid AND d.classid = 'pg_rewrite'::regclass
+  JOIN pg_class v ON v.oid = r.ev_class AND v.oid <> d.refobjid AND v.relkind = 'v'
+  WHERE d.refclassid = 'pg_class'::regclass AND r.ev_type = '1'),
+entrance (open, entrance) AS (
+  SELECT v.oid, v.oid FROM cenotaph.member m JOIN reads v ON v.source = m.relation
+  JOIN pg_roles o ON o.oid = v.relowner AND (rolsuper OR rolbypassrls)
+  WHERE v.relnamespace::regnamespace::text <> 'cenotaph_rules' AND NOT EXISTS (
+    SELECT FROM pg_options_to_table(v.reloptions)
+    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END)
+  UNION
+  SELECT open, v.oid FROM entrance JOIN reads v ON v.source = entrance)
+SELECT DISTINCT open::regclass AS relation, u.oid AS role, privilege,
+  ARRAY(SELECT source FROM reads WHERE oid = open) AS sources
+FROM entrance, pg_roles u, unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) privilege
+WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
+  AND CASE privilege WHEN 'DELETE' THEN has_table_privilege(u.oid, entrance, privilege)
+    ELSE has_any_column_privilege(u.oid, entrance, privilege) END;
+
+-- Makes such views use their caller's rights, where that takes nothing else from any caller.
+CREATE OR REPLACE FUNCTION cenotaph_private.bind_views() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  open regclass;
+BEGIN
+  FOR open IN SELECT relation FROM cenotaph_private.open_view v, unnest(sources) source
+      WHERE pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE')
+      GROUP BY relation HAVING bool_and(has_table_privilege(role, source, privilege) AND (
+        NOT (SELECT relrowsecurity FROM pg_class WHERE oid = source)
+        OR EXISTS (SELECT FROM pg_policy WHERE polrelid = source AND polname = 'cenotaph_anyone'))) LOOP
+    EXECUTE format('ALTER VIEW %s SET (security_invoker)', open);
+    INSERT INTO cenotaph.bound_view VALUES (open) ON CONFLICT DO NOTHING;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.guard(relation regclass, attached integer) RETURNS void
+LANGUAGE plpgsql AS $$
 DECLARE
   was pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
-  judge text := 'cenotaph.judge_' || md5(subject);
-  -- %1$s is the row, and %2$I its subject column.
-  arguments text := '%1$s.%2$I::text, %1$s.cenotaph_generation';
-  live text := 'coalesce((SELECT NOT " f".erased AND " f".generation = %1$s.cenotaph_generation
-    FROM cenotaph.fence " f" WHERE " f".subject = %1$s.%2$I::text COLLATE "C"),
-    %1$s.cenotaph_generation = 1)';
-  seen text := '((SELECT cenotaph.unseen()) ? %1$s.%2$I::text) IS FALSE';
+  scripts cenotaph.attached := (SELECT a FROM cenotaph.attached a WHERE id = guard.attached);
 BEGIN
-  EXECUTE format('CREATE POLICY cenotaph_fence ON %1$s AS RESTRICTIVE
-    USING (CASE WHEN ' || seen || ' THEN ' || live || ' ELSE cenotaph.shows(' || arguments || ') END)
-    WITH CHECK (CASE WHEN ' || seen || ' AND ' || live || ' THEN true
-      ELSE cenotaph.admit(' || arguments || ') END)', relation, subject);
+  EXECUTE format(scripts.policy_script, relation);
   -- Whoever was exempt from the table's own policies stays exempt from them.
   IF NOT was.relrowsecurity THEN
-    EXECUTE format('CREATE POLICY cenotaph_anyone ON %s USING (true)', relation);
+    EXECUTE format('CREATE POLICY cenotaph_anyone ON %1$s USING (true);
+      COMMENT ON POLICY cenotaph_anyone ON %1$s IS %2$L', relation,
+      (SELECT jsonb_agg(polname) FROM cenotaph_private.team_policy p WHERE p.relation = guard.relation));
   ELSIF NOT was.relforcerowsecurity THEN
-    EXECUTE format('CREATE POLICY cenotaph_owner ON %s TO %s USING (true)',
-      relation, was.relowner::regrole);
+    EXECUTE format('CREATE POLICY cenotaph_owner ON %s TO %s USING (true)', relation, was.relowner::regrole);
   END IF;
   EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', relation);
-  -- A partition inherits its parent's trigger.
+  -- A partition inherits its parent's triggers.
   IF NOT was.relispartition THEN
-    IF to_regproc(judge) IS NULL THEN
-      EXECUTE format('CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %L', judge, format(
-        'BEGIN
-          IF cenotaph.leased() AND cenotaph.sees_all() THEN
-            IF ' || live || ' THEN RETURN NEW; END IF;
-          END IF;
-          -- What a sweep sets off may change a row that is about to go, but not add one.
-          RETURN CASE WHEN cenotaph.admit(' || arguments || ')
-            OR (' || arguments || ') = (OLD.%2$I::text, OLD.cenotaph_generation) THEN NEW END;
-        END', 'NEW', subject));
-    END IF;
-    -- Triggers fire in the order of their names, and this one must see the final row.
-    EXECUTE format('CREATE TRIGGER zzz_cenotaph BEFORE INSERT OR UPDATE ON %1$s FOR EACH ROW
-      WHEN (NOT row_security_active(%1$L::regclass)) EXECUTE FUNCTION %2$s()', relation, judge);
-    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER zzz_cenotaph', relation);
+    EXECUTE format(scripts.trigger_script, relation);
   END IF;
 END $$;
 
-CREATE FUNCTION cenotaph.unguard(relation regclass) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET client_min_messages = warning
-SET cenotaph.changing = on AS $$
+-- Lets the team's own row-level security take effect, as if the fence had not turned it on first.
+CREATE OR REPLACE FUNCTION cenotaph_private.hand_over(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_anyone') THEN
+    EXECUTE format('DROP POLICY cenotaph_anyone ON %1$s;
+      CREATE POLICY cenotaph_owner ON %1$s TO %2$s USING (true)',
+      relation, (SELECT relowner::regrole FROM pg_class WHERE oid = relation));
+  END IF;
+END $$;
+
+-- Takes the fence off every table, and leaves row-level security as the team would have it.
+CREATE OR REPLACE FUNCTION cenotaph_private.unguard_all() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  ours name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = relation
-    AND polname IN ('cenotaph_fence', 'cenotaph_anyone', 'cenotaph_owner'));
+  item record;
   policy name;
 BEGIN
-  FOREACH policy IN ARRAY ours LOOP
-    EXECUTE format('DROP POLICY %I ON %s', policy, relation);
+  PERFORM cenotaph_private.hand_over(relation) FROM (
+    SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
+  FOR item IN SELECT polrelid::regclass AS relation, array_agg(polname) AS ours FROM pg_policy
+      WHERE polname IN ('cenotaph_fence', 'cenotaph_anyone', 'cenotaph_owner') GROUP BY polrelid LOOP
+    FOREACH policy IN ARRAY item.ours LOOP
+      EXECUTE format('DROP POLICY %I ON %s', policy, item.relation);
+    END LOOP;
+    IF 'cenotaph_anyone' = ANY (item.ours) THEN
+      EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY, NO FORCE ROW LEVEL SECURITY', item.relation);
+    ELSIF 'cenotaph_owner' = ANY (item.ours) THEN
+      EXECUTE format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', item.relation);
+    END IF;
   END LOOP;
-  IF 'cenotaph_anyone' = ANY (ours) THEN
-    EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY, NO FORCE ROW LEVEL SECURITY', relation);
-  ELSIF 'cenotaph_owner' = ANY (ours) THEN
-    EXECUTE format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', relation);
-  END IF;
-  IF NOT (SELECT relispartition FROM pg_class WHERE oid = relation) THEN
-    EXECUTE format('DROP TRIGGER IF EXISTS zzz_cenotaph ON %s', relation);
-  END IF;
+  FOR item IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
+      WHERE tgfoid = 'cenotaph_private.note_stated'::regproc AND tgparentid = 0 LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
+  END LOOP;
+  FOR item IN SELECT oid::regclass AS index FROM pg_class
+      WHERE relnamespace = 'cenotaph'::regnamespace AND relname LIKE 'spelling\_%' LOOP
+    EXECUTE format('DROP INDEX %s', item.index);
+  END LOOP;
+  DROP SCHEMA IF EXISTS cenotaph_rules CASCADE;
 END $$;
 
--- Repeating this repairs the table's fence. A constant default rewrites no row.
-CREATE FUNCTION cenotaph.attach(root regclass, subject name) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET client_min_messages = warning
-SET cenotaph.changing = on AS $$
-DECLARE
-  member regclass;
-BEGIN
-  EXECUTE format(
-    'ALTER TABLE %s ADD COLUMN IF NOT EXISTS cenotaph_generation bigint NOT NULL DEFAULT 1', root);
-  INSERT INTO cenotaph.attached VALUES (root, subject)
-    ON CONFLICT (relation) DO UPDATE SET subject = excluded.subject;
-  FOR member IN SELECT relation FROM cenotaph.member m WHERE m.root = attach.root LOOP
-    PERFORM cenotaph.unguard(member);
-    PERFORM cenotaph.guard(member, subject);
-  END LOOP;
-END $$;
+-- Whether a sweep could set off code of the team's own. Bits 8 and 16 are DELETE and UPDATE.
+CREATE OR REPLACE FUNCTION cenotaph_private.sweep_runs_triggers() RETURNS boolean STABLE LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
+    WHERE NOT tgisinternal AND tgtype & 24 <> 0 AND tgname !~ '^(aaa|zzz)_cen')
+$$;
 
--- Row-level security is not inherited, so each new partition is fenced as it is created.
-CREATE FUNCTION cenotaph.guard_new_members() RETURNS event_trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Follows the team's changes. The event trigger calls this, and so does the agent every second.
+CREATE OR REPLACE FUNCTION cenotaph_private.mend() RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   member record;
+  changing text := current_setting('cenotaph.changing', true);
 BEGIN
-  IF current_setting('cenotaph.changing', true) IS DISTINCT FROM 'on' THEN
-    PERFORM set_config('cenotaph.changing', 'on', true);
-    FOR member IN SELECT * FROM cenotaph.member WHERE relation <> root AND NOT EXISTS (
+  PERFORM set_config('cenotaph.changing', 'on', true);
+  -- Row-level security is not inherited, so each new partition needs its own.
+  FOR member IN SELECT m.* FROM cenotaph.member m JOIN pg_class c ON c.oid = relation
+      WHERE relation <> root AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (
         SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence') LOOP
-      -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
-      EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
-      PERFORM cenotaph.guard(member.relation, member.subject);
+    -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
+    EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
+    PERFORM cenotaph_private.guard(member.relation, member.id);
+  END LOOP;
+  PERFORM cenotaph_private.hand_over(relation) FROM (
+    SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
+  -- This trigger costs each update and delete a little, so it is added only where it is needed.
+  IF cenotaph_private.sweep_runs_triggers() THEN
+    FOR member IN SELECT m.relation, a.sweep_script FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
+        JOIN pg_class c ON c.oid = m.relation WHERE NOT relispartition AND NOT EXISTS (
+          SELECT FROM pg_trigger WHERE tgrelid = m.relation AND tgname = 'zzz_cen_sweep') LOOP
+      EXECUTE format(member.sweep_script, member.relation);
     END LOOP;
-    PERFORM set_config('cenotaph.changing', '', true);
   END IF;
+  PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
 END $$;
 
-CREATE EVENT TRIGGER cenotaph ON ddl_command_end
-WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA')
-EXECUTE FUNCTION cenotaph.guard_new_members();
-ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;
+-- Runs a statement of our own without the table's triggers.
+CREATE OR REPLACE FUNCTION cenotaph_private.quietly(attached integer, statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+  again text := '';
+BEGIN
+  FOR item IN SELECT relation, tgname, tgenabled FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
+      WHERE id = quietly.attached AND NOT tgisinternal AND tgenabled IN ('O', 'A') LOOP
+    EXECUTE format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', item.relation, item.tgname);
+    again := again || format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I;', item.relation,
+      CASE item.tgenabled WHEN 'A' THEN 'ALWAYS' END, item.tgname);
+  END LOOP;
+  EXECUTE statement;
+  EXECUTE again;
+END $$;
+
+-- Gives the rows in newly attached tables the generations of the subjects who have been reopened.
+CREATE OR REPLACE FUNCTION cenotaph_private.adopt() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+BEGIN
+  DELETE FROM cenotaph.adopting WHERE copy_id <> 'cenotaph.state'::regclass::oid;
+  FOR item IN SELECT * FROM cenotaph.adopting LOOP
+    EXECUTE format('SELECT cenotaph_rules.adopt_%s($1)', item.attached) USING item.subject;
+  END LOOP;
+END $$;
+
+-- The fence has already turned row-level security on, so the team's own ALTER TABLE changes nothing
+-- in the catalogue. Only the statement's text shows what was meant.
+CREATE OR REPLACE FUNCTION cenotaph_private.follow_ddl() RETURNS event_trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+DECLARE
+  statements text;
+  item record;
+BEGIN
+  IF current_setting('cenotaph.changing', true) = 'on' THEN
+    RETURN;
+  ELSIF TG_EVENT = 'ddl_command_start' THEN
+    -- Turning it on again for these only repairs the fence.
+    PERFORM set_config('cenotaph.unsecured', ARRAY(SELECT c.oid FROM cenotaph.member
+      JOIN pg_class c ON c.oid = relation WHERE NOT (relrowsecurity AND relforcerowsecurity))::text, true);
+    RETURN;
+  END IF;
+  PERFORM cenotaph_private.mend();
+  GET DIAGNOSTICS statements = PG_CONTEXT;
+  statements := replace(statements || ';' || current_query(), '"', '');
+  FOR item IN SELECT DISTINCT relation, '\malter\s+table\s+(if\s+exists\s+)?(only\s+)?([^\s;]+\.)?'
+        || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g') || '\s([^;]*,)?\s*' AS prefix
+      FROM pg_event_trigger_ddl_commands() JOIN cenotaph.member ON relation = objid
+      JOIN pg_class c ON c.oid = objid
+      WHERE TG_TAG = 'ALTER TABLE' AND objid <> ALL (nullif(current_setting('cenotaph.unsecured', true), '')::oid[]) LOOP
+    IF statements ~* (item.prefix || 'enable\s+row\s+level\s+security') THEN
+      PERFORM cenotaph_private.hand_over(item.relation);
+    END IF;
+    IF statements ~* (item.prefix || 'force\s+row\s+level\s+security') THEN
+      PERFORM cenotaph_private.hand_over(item.relation);
+      EXECUTE format('DROP POLICY IF EXISTS cenotaph_owner ON %s', item.relation);
+    END IF;
+  END LOOP;
+END $$;
+
+-- Only a superuser, or a hosted database's administrator, may create event triggers.
+CREATE OR REPLACE FUNCTION cenotaph.watch_ddl() RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  DROP EVENT TRIGGER IF EXISTS cenotaph;
+  DROP EVENT TRIGGER IF EXISTS cenotaph_start;
+  CREATE EVENT TRIGGER cenotaph_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
+  EXECUTE FUNCTION cenotaph_private.follow_ddl();
+  CREATE EVENT TRIGGER cenotaph ON ddl_command_end
+  WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA', 'CREATE POLICY', 'CREATE TRIGGER')
+  EXECUTE FUNCTION cenotaph_private.follow_ddl();
+  ALTER EVENT TRIGGER cenotaph_start ENABLE ALWAYS;
+  ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;
+END $$;
+
+DO $$
+BEGIN
+  PERFORM cenotaph.watch_ddl();
+EXCEPTION WHEN insufficient_privilege THEN
+  -- The agent follows changes by itself, within a second.
+END $$;

@@ -1,20 +1,28 @@
 -- What weakens the promise without breaking the fence.
 WITH member AS (
-  SELECT m.root, m.subject, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
+  SELECT m.root, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
+-- The columns by which rows are looked up: subjects, and both sides of each join.
+searched (root, columns) AS (
+  SELECT relation, ARRAY[jsonb_array_elements_text(rule #> '{listed,subject}')] FROM cenotaph.attached
+  UNION
+  SELECT side.* FROM cenotaph.attached, jsonb_array_elements(rule #> '{listed,via}') via,
+  LATERAL (SELECT array_agg(key) AS own, array_agg(value) AS other FROM jsonb_each_text(via -> 'on')) pair,
+  LATERAL (VALUES (relation, own), (to_regclass(via ->> 'table'), other)) side),
 outsider AS (
   SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link')
+  WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link',
+      'cenotaph_private', 'cenotaph_rules')
     AND NOT relispartition AND c.oid NOT IN (SELECT oid FROM member))
 -- The role that initdb made has the oid 10.
 SELECT rolname::text, 'bypasses row-level security, so it can read erased rows until they are swept'
 FROM pg_roles r WHERE (rolsuper OR rolbypassrls) AND rolname <> current_user AND r.oid <> 10
   AND EXISTS (SELECT FROM member m WHERE has_any_column_privilege(r.oid, m.oid, 'SELECT'))
 UNION ALL
-SELECT oid::regclass::text, format('has no index that begins with its subject, so each sweep reads '
-  'all of it; CREATE INDEX CONCURRENTLY ON %s (%I)', oid::regclass, subject)
-FROM member m WHERE relkind = 'r' AND NOT EXISTS (
+SELECT oid::regclass::text, format('has no index on a column that leads to its owner, so all of it is '
+  'read for each look-up; CREATE INDEX CONCURRENTLY ON %s (%I)', oid::regclass, columns[1])
+FROM member m JOIN searched USING (root) WHERE relkind = 'r' AND NOT EXISTS (
   SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-  WHERE indrelid = m.oid AND attname = subject AND indisvalid AND indpred IS NULL)
+  WHERE indrelid = m.oid AND attname = ANY (columns) AND indisvalid AND indpred IS NULL)
 UNION ALL
 SELECT DISTINCT k.conrelid::regclass::text, format('has no index for the foreign key %I, so it is '
   'read in full for each row swept from %s', k.conname, k.confrelid::regclass)
@@ -22,11 +30,9 @@ FROM pg_constraint k JOIN member m ON m.oid = k.confrelid
 WHERE k.contype = 'f' AND k.conparentid = 0 AND NOT EXISTS (
   SELECT FROM pg_index WHERE indrelid = k.conrelid AND indkey[0] = ANY (k.conkey) AND indisvalid)
 UNION ALL
-SELECT oid::regclass::text, 'looks left out: it has the column of a subject, or refers to a fenced table'
-FROM outsider o WHERE relkind IN ('r', 'p', 'f') AND (
-  EXISTS (SELECT FROM pg_attribute WHERE attrelid = o.oid AND (attname = 'cenotaph_generation'
-    OR attname IN (SELECT subject FROM member WHERE subject <> 'id')))
-  OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = o.oid AND confrelid IN (SELECT oid FROM member)))
+SELECT 'cenotaph', 'has no event trigger, so ENABLE ROW LEVEL SECURITY takes effect only with a policy; '
+  'have an administrator run SELECT cenotaph.watch_ddl()'
+WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph')
 UNION ALL
 SELECT DISTINCT v.oid::regclass::text, CASE v.relkind
   WHEN 'm' THEN 'is a materialized view, whose copy of fenced rows is not swept'
@@ -41,22 +47,17 @@ UNION ALL
 SELECT DISTINCT pubname::text, 'publishes fenced rows; each subscriber must be a store of its own'
 FROM pg_publication_tables WHERE format('%I.%I', schemaname, tablename)::regclass IN (SELECT oid FROM member)
 UNION ALL
-SELECT m.oid::regclass::text, 'has a permissive policy of its own, which cenotaph_anyone makes void; '
-  'drop cenotaph_anyone'
-FROM member m WHERE EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND polname = 'cenotaph_anyone')
-  AND EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND polpermissive AND polname !~ '^cenotaph_')
-UNION ALL
 SELECT m.oid::regclass::text, 'has a restrictive policy of its own, which now binds its owner too'
 FROM member m WHERE EXISTS (
     SELECT FROM pg_policy WHERE polrelid = m.oid AND polname IN ('cenotaph_anyone', 'cenotaph_owner'))
   AND EXISTS (SELECT FROM pg_policy WHERE polrelid = m.oid AND NOT polpermissive AND polname !~ '^cenotaph_')
 UNION ALL
 -- Bit 8 is DELETE.
-SELECT m.oid::regclass::text, 'has a trigger or rule on DELETE, which a sweep runs as a superuser; '
+SELECT m.oid::regclass::text, 'has a trigger or rule on DELETE, which a sweep runs as the agent; '
   'it must not keep the row, or copy it to a table that is not listed'
 FROM member m WHERE EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid AND ev_type = '4')
   OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 8 <> 0
-    AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
+    AND tgname !~ '^zzz_cen' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
 UNION ALL
 -- Only a leakproof condition may be tested before a policy, and an index comes first.
 SELECT indexrelid::regclass::text, 'is of little or no use to roles that row-level security binds, '

@@ -1,19 +1,26 @@
 package dev.cenotaph.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -54,9 +61,16 @@ abstract class AttachedBank {
   }
 
   final void open() throws IOException {
-    store = closer.register(PostgresStore.open(config, "test"));
-    store.engine().installed();
+    claim();
     store.engine().grant(() -> Duration.ofMinutes(1));
+  }
+
+  /** Opens the store, and grants no lease. */
+  final void claim() throws IOException {
+    PostgresStore opened = closer.register(PostgresStore.open(config, "test"));
+    opened.engine().shutOutEarlierWriters();
+    store = opened;
+    store.engine().installed();
   }
 
   final Connection connect(String role) throws SQLException {
@@ -83,6 +97,85 @@ abstract class AttachedBank {
 
   final long count(String subject) throws IOException {
     return store.verifier().count(List.of(new Target(subject, Long.MAX_VALUE)))[0];
+  }
+
+  /** Creates more tables, which the app may use, and attaches them by these entries of a file. */
+  final void add(String schema, String entries) throws Exception {
+    server.sql(schema + "; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
+    PostgresConfig more = listing(entries);
+    new Attachment(more).attach();
+    config = more;
+    store.engine().grant(() -> Duration.ofMinutes(1));
+  }
+
+  /** The present file, with these entries added or in place of those with the same names. */
+  final PostgresConfig listing(String entries) {
+    Map<String, PostgresConfig.Listed> tables = new LinkedHashMap<>();
+    config.tables().forEach(table -> tables.put(table.name(), table));
+    for (var table :
+        Json.parse(("[" + entries + "]").getBytes(UTF_8), PostgresConfig.Listed[].class)) {
+      tables.put(table.name(), table);
+    }
+    return new PostgresConfig(
+        config.url(), List.copyOf(tables.values()), config.impersonal(), null, true);
+  }
+
+  static Target all(String subject) {
+    return new Target(subject, Long.MAX_VALUE);
+  }
+
+  /** Fences, sweeps and verifies, and returns how many rows that changed. */
+  final long erase(String subject) throws IOException {
+    fence(subject, 2);
+    long changed = sweep(subject, 10_000);
+    assertThat(left(subject)).as("rows of %s left", subject).isZero();
+    return changed;
+  }
+
+  final Finding inspect(String subject) throws IOException {
+    return store.verifier().inspect(List.of(all(subject))).get(0);
+  }
+
+  final long left(String subject) throws IOException {
+    return inspect(subject).getRows();
+  }
+
+  /** Each table as its name and the counts that are not zero. */
+  final List<String> preview(String subject) throws IOException {
+    return store.verifier().preview(subject).getTablesList().stream()
+        .map(
+            table ->
+                "%s deleted %d anonymized %d kept %d shared %d blocking %d"
+                    .formatted(
+                        table.getTable(),
+                        table.getDeleted(),
+                        table.getAnonymized(),
+                        table.getKept(),
+                        table.getShared(),
+                        table.getBlocking())
+                    .replaceAll(" \\w+ 0\\b", ""))
+        .toList();
+  }
+
+  /** The rows of a subject that one pass of the patrol reports. */
+  final List<RowScan.Row> patrol(String subject) throws IOException {
+    List<RowScan.Row> rows = new ArrayList<>();
+    String cursor = "";
+    do {
+      RowScan.Stretch stretch = store.custody().scan().scan(cursor, 2048);
+      stretch.rows().stream().filter(row -> row.subject().equals(subject)).forEach(rows::add);
+      cursor = stretch.next();
+    } while (!cursor.isEmpty());
+    return rows;
+  }
+
+  /** Inserts rows behind the fence's back. */
+  final void plant(String table, String values) throws SQLException {
+    server.sql(
+        """
+        ALTER TABLE %1$s DISABLE TRIGGER zzz_cenotaph; SET session_replication_role = replica;
+        INSERT INTO %1$s VALUES %2$s; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cenotaph"""
+            .formatted(table, values));
   }
 
   private void shipIfAble() {

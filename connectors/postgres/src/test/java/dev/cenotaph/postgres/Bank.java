@@ -25,9 +25,10 @@ public final class Bank {
     return new PostgresConfig(
         server.url("postgres"),
         List.of(
-            new PostgresConfig.Listed("public.accounts", "customer"),
-            new PostgresConfig.Listed("public.payments", "customer"),
-            new PostgresConfig.Listed("public.notes", "customer")),
+            PostgresConfig.Listed.of("public.accounts", "customer"),
+            PostgresConfig.Listed.of("public.payments", "customer"),
+            PostgresConfig.Listed.of("public.notes", "customer")),
+        List.of("reference.*"),
         null,
         true);
   }

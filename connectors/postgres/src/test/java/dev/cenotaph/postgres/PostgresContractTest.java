@@ -22,8 +22,9 @@ class PostgresContractTest extends CustodyContract {
         CREATE TABLE t (subject text, key text, PRIMARY KEY (subject, key)) PARTITION BY HASH (key);
         CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
         CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)""");
-    List<PostgresConfig.Listed> tables = List.of(new PostgresConfig.Listed("public.t", "subject"));
-    PostgresConfig config = new PostgresConfig(server.url("postgres"), tables, null, true);
+    List<PostgresConfig.Listed> tables = List.of(PostgresConfig.Listed.of("public.t", "subject"));
+    PostgresConfig config =
+        new PostgresConfig(server.url("postgres"), tables, List.of(), null, true);
     new Attachment(config).attach();
     return new Fixture(server, config);
   }
@@ -32,7 +33,12 @@ class PostgresContractTest extends CustodyContract {
     private final TestServer server;
 
     Fixture(TestServer server, PostgresConfig config) throws Exception {
-      super(() -> PostgresStore.open(config, "test"));
+      super(
+          () -> {
+            PostgresStore store = PostgresStore.open(config, "test");
+            store.engine().shutOutEarlierWriters();
+            return store;
+          });
       this.server = server;
     }
 

@@ -93,7 +93,9 @@ class RestoreTest extends AttachedBank {
     fence("ann", 2);
     server.dump();
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
-    server.sql("TRUNCATE cenotaph.fence, cenotaph.state, cenotaph.attached, cenotaph_link.login");
+    String ours =
+        "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^cenotaph'";
+    server.sql("TRUNCATE " + String.join(", ", server.sql(ours)));
     server.restoreDataOf("cenotaph", "cenotaph_link");
     open();
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");

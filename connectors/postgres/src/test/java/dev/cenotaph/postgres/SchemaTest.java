@@ -56,10 +56,10 @@ class SchemaTest extends AttachedBank {
 
   @Test
   void aBadListIsNamedAndChangesNothing() throws Exception {
-    server.sql("CREATE TABLE odd (customer numeric)");
+    server.sql("CREATE SCHEMA reference; CREATE TABLE reference.odd (customer real)");
     Map.of(
             "public.nothing", "no table",
-            "public.odd", "must be text",
+            "reference.odd", "must be text",
             "public.payments_old", "partition",
             "public.notes", "twice")
         .forEach(
@@ -168,7 +168,9 @@ class SchemaTest extends AttachedBank {
     String url = "jdbc:postgresql://127.0.0.1:port/bank?password=secret";
 
     assertThatThrownBy(
-            () -> new Doctor(new PostgresConfig(url, config.tables(), null, false)).examine())
+            () ->
+                new Doctor(new PostgresConfig(url, config.tables(), List.of(), null, false))
+                    .examine())
         .hasMessageContaining("url")
         .hasMessageNotContaining("secret");
   }
@@ -194,13 +196,13 @@ class SchemaTest extends AttachedBank {
     server.sql(
         """
         GRANT SELECT ON notes TO loader; DROP INDEX notes_customer_idx;
-        CREATE TABLE cards (customer text); CREATE TABLE rates (currency text);
+        CREATE SCHEMA reference; CREATE TABLE reference.rates (currency text);
         CREATE MATERIALIZED VIEW totals AS SELECT customer, count(*) FROM payments GROUP BY 1""");
 
     assertThat(new Doctor(config).examine())
         .noneMatch(Doctor.Finding::broken)
         .extracting(Doctor.Finding::object)
-        .containsExactlyInAnyOrder("loader", "public.notes", "public.cards", "public.totals");
+        .containsExactlyInAnyOrder("loader", "public.notes", "public.totals");
   }
 
   @Test
@@ -269,7 +271,7 @@ class SchemaTest extends AttachedBank {
 
   private PostgresConfig with(String table, String subject) {
     List<PostgresConfig.Listed> tables = new ArrayList<>(config.tables());
-    tables.add(new PostgresConfig.Listed(table, subject));
-    return new PostgresConfig(config.url(), tables, null, false);
+    tables.add(PostgresConfig.Listed.of(table, subject));
+    return new PostgresConfig(config.url(), tables, config.impersonal(), null, false);
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sweeps beside a team's own triggers, foreign keys and transactions. */
 class SweepTest extends AttachedBank {
@@ -43,25 +45,92 @@ class SweepTest extends AttachedBank {
 
   @Test
   void aTriggerThatRunsAsABoundRoleWorksWhileTheDatabaseIsClosed() throws Exception {
-    server.sql(ON_DELETE.formatted("SECURITY DEFINER", "UPDATE public.notes SET body = 'seen'"));
+    server.sql(
+        ON_DELETE.formatted(
+            "SECURITY DEFINER",
+            "INSERT INTO public.notes SELECT customer, 'seen' FROM public.accounts WHERE OLD.id = 1"));
     server.sql("ALTER FUNCTION on_delete OWNER TO app");
     fence("ann", 2);
     store.engine().revoke();
 
     assertThat(sweep("ann", 100)).isEqualTo(62);
-    assertThat(server.sql("SELECT body FROM notes")).containsExactly("seen");
+    assertThat(server.sql("SELECT customer FROM notes WHERE body = 'seen'")).containsExactly("bo");
   }
 
-  /** As after a restore: the database opens only once this sweep has ended. */
-  @Test
-  void aClosedDatabaseIsSweptThoughThatChangesAnotherSubjectsRow() throws Exception {
-    server.sql("ALTER TABLE notes ADD about text REFERENCES accounts ON DELETE SET NULL");
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL", "SET DEFAULT", "NO ACTION"})
+  void aForeignKeysActionNeverReachesAnotherSubjectsRow(String action) throws Exception {
+    server.sql("ALTER TABLE notes ADD about text REFERENCES accounts ON DELETE " + action);
     server.sql("UPDATE notes SET about = 'ann'");
+    assertThat(preview("ann")).contains("public.notes deleted 1 blocking 1");
     fence("ann", 2);
-    store.engine().revoke();
 
-    assertThat(sweep("ann", 100)).isEqualTo(62);
-    assertThat(server.sql("SELECT customer FROM notes WHERE about IS NULL")).containsExactly("bo");
+    assertThat(sweep("ann", 100)).isEqualTo(61);
+    assertThatIOException()
+        .isThrownBy(() -> sweep("ann", 100))
+        .withMessageContaining("notes_about_fkey");
+    assertThat(server.sql("SELECT customer || about FROM notes")).containsExactly("boann");
+    assertThat(left("ann")).isEqualTo(1);
+
+    sql(app, "UPDATE notes SET about = NULL");
+    assertThat(erase("ann")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM public.notes", "UPDATE public.notes SET body = 'x'"})
+  void norDoesATrigger(String statement) throws Exception {
+    server.sql(ON_DELETE.formatted("", statement));
+    fence("ann", 2);
+
+    assertThatIOException().isThrownBy(() -> sweep("ann", 100)).withMessageContaining("notes");
+    assertThat(sql(app, "SELECT body FROM notes")).containsExactly("note on bo");
+  }
+
+  @Test
+  void aSweepThatWouldFeedAnImpersonalTableIsRolledBack() throws Exception {
+    server.sql("CREATE SCHEMA reference; CREATE TABLE reference.changes (was jsonb)");
+    server.sql(ON_DELETE.formatted("", "INSERT INTO reference.changes VALUES (to_jsonb(OLD))"));
+    fence("ann", 2);
+
+    assertThatIOException()
+        .isThrownBy(() -> sweep("ann", 100))
+        .withMessageContaining("reference.changes");
+    assertThat(server.sql("TABLE reference.changes")).isEmpty();
+  }
+
+  @Test
+  void aTableInWhichTheSubjectHasNoRowCannotBlockIt() throws Exception {
+    server.sql(
+        """
+        INSERT INTO accounts VALUES ('cy');
+        CREATE FUNCTION never() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''append only''; END';
+        CREATE TRIGGER never BEFORE DELETE ON notes EXECUTE FUNCTION never()""");
+
+    assertThat(erase("cy")).isEqualTo(1);
+  }
+
+  @Test
+  void aRowThatSomeoneHasLockedDelaysNoOtherSubject() throws Exception {
+    sql(app, "BEGIN; SELECT FROM notes WHERE customer = 'ann' FOR UPDATE");
+    fence("ann", 2);
+    fence("bo", 2);
+
+    assertThat(store.engine().sweep(List.of(all("ann"), all("bo")), 100)).containsExactly(61, 5);
+    assertThat(left("ann")).isEqualTo(1);
+  }
+
+  @Test
+  void aLoopThatAnotherSubjectsRowRefersToStaysWhole() throws Exception {
+    server.sql(
+        """
+        ALTER TABLE accounts ADD latest bigint,
+          ADD FOREIGN KEY (customer, latest) REFERENCES payments ON DELETE CASCADE;
+        ALTER TABLE notes ADD about text REFERENCES accounts ON DELETE CASCADE;
+        UPDATE accounts SET latest = 1; UPDATE notes SET about = 'ann'""");
+    fence("ann", 2);
+
+    assertThat(sweep("ann", 100)).isEqualTo(60);
+    assertThat(List.of(count("ann"), count("bo"))).containsExactly(2L, 5L);
   }
 
   @Test

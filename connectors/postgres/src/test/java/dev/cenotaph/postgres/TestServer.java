@@ -50,7 +50,7 @@ public final class TestServer implements AutoCloseable {
   }
 
   /** Skips the calling tests, and says why, if PostgreSQL is not installed. */
-  public static TestServer start() throws Exception {
+  public static TestServer start(String... settings) throws Exception {
     Optional<Path> programs = programs();
     if (programs.isEmpty()) {
       return abort(ABSENT);
@@ -71,6 +71,7 @@ public final class TestServer implements AutoCloseable {
         "listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\nshared_buffers = 32MB\n"
             + "min_wal_size = 4MB\nmax_prepared_transactions = 2\nport = "
             + server.port);
+    server.configure(String.join("\n", settings));
     // As on a stock server, the fence's own link needs its password.
     Files.writeString(
         server.data().resolve("pg_hba.conf"),
@@ -174,6 +175,11 @@ public final class TestServer implements AutoCloseable {
   /** Leaves every connection open. */
   public void restoreDumpInPlace() throws IOException {
     run("pg_restore", "--single-transaction", "--clean", "--if-exists", "-d", "bank", "dump");
+  }
+
+  /** Replaces one table, which loses its policies and triggers. */
+  void restoreTable(String name) throws IOException {
+    run("pg_restore", "--single-transaction", "--clean", "-t", name, "-d", "bank", "dump");
   }
 
   /** Loads the rows and sequences of two schemas into tables that are already there. */

@@ -22,9 +22,12 @@ import picocli.CommandLine.Spec;
     description = "Make a PostgreSQL database a store.",
     synopsisSubcommandLabel = "COMMAND",
     footer = {
-      "%nFILE lists the tables and their subject columns:",
-      "  {\"url\": \"jdbc:postgresql://db/bank?user=postgres\",",
-      "   \"tables\": [{\"name\": \"public.payments\", \"subject\": \"customer_id\"}]}",
+      "%nFILE says whose each table's rows are, or that they are impersonal:",
+      "  {\"url\": \"jdbc:postgresql://db/bank?user=cenotaph\",",
+      "   \"tables\": [{\"name\": \"public.accounts\", \"subject\": \"customer_id\"},",
+      "     {\"name\": \"public.entries\",",
+      "      \"via\": {\"table\": \"public.accounts\", \"on\": {\"account_id\": \"id\"}}}],",
+      "   \"impersonal\": [\"public.currencies\", \"reference.*\"]}",
       "%nExamples:",
       "  cenotaph postgres plan bank.json",
       "  cenotaph postgres attach bank.json",
@@ -42,7 +45,8 @@ public final class PostgresCommand {
   }
 
   @Command(
-      description = "Fence the tables, or repair their fence. They need the agent from then on.",
+      description =
+          "Fence the tables, or repair or upgrade their fence. They need the agent from then on.",
       footer = {"%nExamples:", "  cenotaph postgres attach bank.json"})
   void attach(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     PostgresConfig config = PostgresConfig.read(file);

@@ -1,0 +1,188 @@
+package dev.cenotaph.postgres;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.Unclassified.Impersonal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The SQL that takes a database from the state that it is in to what its file describes. */
+final class AttachScript {
+  private static final int NAMES_IN_AN_ERROR = 20;
+
+  private static final String FORMAT_1_TABLES =
+      """
+      SELECT row_number() OVER (ORDER BY relation)::integer, relation::oid::bigint, relation::text, subject
+      FROM cenotaph.attached""";
+
+  private static final String LAST_ID = "SELECT last_table_id FROM cenotaph.state";
+
+  private static final String NAMED_BY_A_TRIGGER =
+      """
+      SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang, pg_class c
+        WHERE c.oid = ?::bigint AND lanname NOT IN ('c', 'internal')
+          AND pronamespace::regnamespace::text !~ '^(cenotaph|pg_catalog$|information_schema$)'
+          AND (strpos(lower(prosrc), lower(relname)) > 0 OR (prorettype = 'trigger'::regtype AND prosrc ~* '\\mexecute\\M')))""";
+
+  private static final String IS_A_PART =
+      "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::bigint)";
+
+  private final Sql sql;
+  private final PostgresConfig config;
+  private final int format;
+  private final List<Schema.Entry> earlier;
+  private final RuleChoice choice;
+
+  /** The format is 0 for a database that is not attached. */
+  AttachScript(Sql sql, PostgresConfig config, int format) throws SQLException {
+    this.sql = sql;
+    this.config = config;
+    this.format = format;
+    earlier = format == 0 ? List.of() : format == 1 ? format1Tables() : Schema.entries(sql);
+    choice = new RuleChoice(sql, earlier, format < 2 ? earlier.size() : (int) sql.number(LAST_ID));
+  }
+
+  String sql() throws SQLException {
+    Schema schema = choice.schema(config.tables());
+    requireSameTables(schema);
+    List<Impersonal> impersonal = impersonal(schema);
+    requireClassified(schema, impersonal);
+    RuleCheck.require(sql, schema);
+
+    StringBuilder script =
+        new StringBuilder(
+            """
+            SET LOCAL search_path = pg_catalog, pg_temp;
+            SET LOCAL lock_timeout = '2s';
+            SET LOCAL client_min_messages = warning;
+            SET LOCAL cenotaph.changing = on;
+
+            """);
+    sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));
+    script.append(
+        """
+        SELECT cenotaph_private.unguard_all();
+        DELETE FROM cenotaph.attached;
+        DELETE FROM cenotaph.impersonal;
+        CREATE SCHEMA cenotaph_rules;
+
+        """);
+    for (Impersonal table : impersonal) {
+      script.append(
+          "INSERT INTO cenotaph.impersonal VALUES (%s, %s);\n"
+              .formatted(Quote.text(table.schema()), Quote.text(table.name())));
+    }
+    for (PersonalTable table : schema.tables) {
+      script.append(new FenceScript(schema, table, sql.holds(NAMED_BY_A_TRIGGER, table.oid)).sql());
+      script.append(takeInRows(table));
+    }
+    return script
+        + Sql.resource("privileges.sql")
+        + """
+        UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
+        DELETE FROM cenotaph.adopting WHERE attached NOT IN (SELECT id FROM cenotaph.attached);
+        SELECT cenotaph.pad(), cenotaph_private.adopt(), cenotaph_private.mend();
+        SELECT cenotaph_private.bind_views(), cenotaph.renew_link();
+        """;
+  }
+
+  private List<String> sharedScripts() {
+    List<String> scripts = new ArrayList<>();
+    if (format < 2) {
+      scripts.addAll(List.of(format == 0 ? "state.sql" : "leave-format-1.sql", "format-2.sql"));
+    }
+    scripts.addAll(List.of("lease.sql", "link.sql", "judge.sql", "tables.sql"));
+    return scripts;
+  }
+
+  /** Deals with the rows that were written while this rule's fence did not stand. */
+  private String takeInRows(PersonalTable table) throws SQLException {
+    Schema.Entry was = choice.earlier(table.oid, table.name);
+    String ifItHasRows = "EXISTS (SELECT FROM " + table.name + ")";
+    Map<String, Column> columns =
+        Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
+    StringBuilder script = new StringBuilder();
+    for (Link.Direct link : table.directLinks()) {
+      Column generation = link.generation();
+      boolean known = was != null && was.rule().listed().subject().contains(link.column().name());
+      if (generation == null
+          ? !known
+          : !columns.containsKey(generation.name()) || (was != null && !known)) {
+        script.append(
+            "INSERT INTO cenotaph.adopting SELECT %d, %s WHERE %s ON CONFLICT DO NOTHING;\n"
+                .formatted(table.id, Quote.text(link.column().name()), ifItHasRows));
+      }
+    }
+    if (format > 0
+        && (was == null
+            || was.oid() != table.oid
+            || !was.rule().listed().equals(table.rule.listed()))) {
+      script.append(
+          """
+          UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms())
+          WHERE position > 0 AND %s;
+          """
+              .formatted(ifItHasRows));
+    }
+    return script.toString();
+  }
+
+  private List<Schema.Entry> format1Tables() throws SQLException {
+    return sql.list(
+        FORMAT_1_TABLES,
+        row -> {
+          String subject = row.getString(4);
+          Rule rule =
+              new Rule(
+                  PostgresConfig.Listed.of(row.getString(3), subject),
+                  Map.of(subject, Rule.GENERATION),
+                  List.of(),
+                  false);
+          return new Schema.Entry(row.getInt(1), row.getLong(2), row.getString(3), rule);
+        });
+  }
+
+  /** Leaving a table out of the file must not quietly take it out of the promise. */
+  private void requireSameTables(Schema schema) throws SQLException {
+    for (Schema.Entry was : earlier) {
+      checkArgument(
+          RuleChoice.isGone(was)
+              || schema.tables.stream().anyMatch(table -> table.oid == was.oid())
+              || sql.holds(IS_A_PART, was.oid()),
+          "%s is attached, so it must stay listed",
+          was.name());
+    }
+  }
+
+  /** A table may be declared before it is created, so that no erasure has to wait for that. */
+  private List<Impersonal> impersonal(Schema schema) throws SQLException {
+    List<Impersonal> tables = new ArrayList<>();
+    for (String name : config.impersonal()) {
+      String exact = name.endsWith(".*") ? name.substring(0, name.length() - 1) + "\"*\"" : name;
+      List<String> parts =
+          sql.one("SELECT parse_ident(?) AS parts", row -> Sql.texts(row, "parts"), exact);
+      checkArgument(parts.size() == 2, "Write the impersonal %s as SCHEMA.TABLE or SCHEMA.*", name);
+      long oid = sql.number("SELECT to_regclass(?)::oid::bigint", exact);
+      checkArgument(
+          schema.tables.stream().noneMatch(table -> table.oid == oid),
+          "%s is listed as both personal and impersonal",
+          name);
+      tables.add(new Impersonal(parts.get(0), parts.get(1)));
+    }
+    return tables.stream().distinct().toList();
+  }
+
+  private void requireClassified(Schema schema, List<Impersonal> impersonal) throws SQLException {
+    List<String> left =
+        Unclassified.tables(
+            sql, schema.tables.stream().map(table -> table.oid).toList(), impersonal);
+    int more = left.size() - NAMES_IN_AN_ERROR;
+    checkArgument(
+        left.isEmpty(),
+        "Every table must be in \"tables\" or \"impersonal\", and these are in neither: %s%s",
+        String.join(", ", left.subList(0, Math.min(left.size(), NAMES_IN_AN_ERROR))),
+        more > 0 ? " and " + more + " more" : "");
+  }
+}

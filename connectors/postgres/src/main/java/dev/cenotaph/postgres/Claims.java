@@ -1,0 +1,209 @@
+package dev.cenotaph.postgres;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+
+/**
+ * The SQL that says whose a given row is. Policies, triggers, sweeps and checks all use it.
+ *
+ * <p>Each link gives a row claims, and a claim is a subject and a generation. A claim is live if
+ * that is the subject's live generation. Claims come from the row itself, from the rows that it
+ * joins, and from the keys that were recorded before those rows were swept, which are never live. A
+ * link is dead if it gives claims but no live one. A row shows if it has a live claim, or none.
+ */
+final class Claims {
+  /** Asked once for each statement. See judge.sql. */
+  static final String UNSEEN =
+      "(SELECT coalesce(cenotaph_private.none_unseen(), cenotaph_private.unseen()))";
+
+  private final AtomicInteger aliases;
+  private final UnaryOperator<String> counts;
+  private final boolean forPolicy;
+
+  private Claims(AtomicInteger aliases, UnaryOperator<String> counts, boolean forPolicy) {
+    this.aliases = aliases;
+    this.counts = counts;
+    this.forPolicy = forPolicy;
+  }
+
+  /** By the fences in the query's own snapshot. */
+  Claims() {
+    this(new AtomicInteger(), subject -> "", false);
+  }
+
+  /** For any role to run. It may miss a live claim, and leaves that row to the slow way. */
+  static Claims forPolicy() {
+    return new Claims(new AtomicInteger(), subject -> " AND " + seen(subject), true);
+  }
+
+  static String seen(String subject) {
+    return "(%s ? (%s)) IS FALSE".formatted(UNSEEN, subject);
+  }
+
+  /** As if this subject had been erased too. */
+  Claims without(String erased) {
+    return new Claims(aliases, subject -> " AND " + subject + " <> " + erased, false);
+  }
+
+  /** As if every subject but this one had been erased. */
+  Claims only(String live) {
+    return new Claims(aliases, subject -> " AND " + subject + " = " + live, false);
+  }
+
+  /** A name for a row that no table of the team's is likely to have. */
+  String alias() {
+    return "\" " + aliases.incrementAndGet() + "\"";
+  }
+
+  String generation(Link.Direct link, String row) {
+    Column column = link.generation();
+    if (column != null) {
+      return column.in(row);
+    }
+    return """
+        CASE WHEN EXISTS (SELECT FROM cenotaph.fence %1$s WHERE %1$s.subject = %2$s) THEN coalesce(
+          (SELECT max(%1$s.generation) FROM cenotaph.key %1$s WHERE %1$s.hash = %3$s), 1) ELSE 1 END"""
+        .formatted(alias(), link.subject(row), KeyedHash.of(link.generationKey(row)));
+  }
+
+  /** That the fences take the generation for the subject's live one. The subject is not null. */
+  String current(Link.Direct link, String row) {
+    if (forPolicy && link.generation() == null) {
+      return "(SELECT false FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s) IS NULL"
+          .formatted(alias(), link.subject(row));
+    }
+    return """
+        coalesce((SELECT NOT %1$s.erased AND %1$s.generation = %3$s
+          FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s), %3$s = 1)"""
+        .formatted(alias(), link.subject(row), generation(link, row));
+  }
+
+  /** That the link gives the row a live claim. It is never null. */
+  String live(Link link, String row) {
+    if (link instanceof Link.Direct direct) {
+      return "(%s%s AND %s)"
+          .formatted(link.present(row), counts.apply(direct.subject(row)), current(direct, row));
+    }
+    Link.Via via = (Link.Via) link;
+    return "(" + joinsLive(via, row) + newerThanKey(via, row) + ")";
+  }
+
+  String anyLive(List<Link> links, String row) {
+    return Quote.any(links, link -> live(link, row));
+  }
+
+  /** That a live subject has the row's join key. It reads no other column of the row. */
+  String joinsLive(Link.Via link, String row) {
+    String joined = alias();
+    return "(SELECT true %s AND %s LIMIT 1) IS TRUE"
+        .formatted(joined(link, row, joined), anyLive(link.target().links, joined));
+  }
+
+  /**
+   * A query for the link's claims, as (subject, generation, standing). Recorded ones do not stand.
+   */
+  String of(Link link, String row) {
+    if (link instanceof Link.Direct direct) {
+      return "SELECT %s AS subject, %s AS generation, true AS standing WHERE %s"
+          .formatted(direct.subject(row), generation(direct, row), link.present(row));
+    }
+    Link.Via via = (Link.Via) link;
+    PersonalTable table = link.table();
+    String key = alias();
+    String all =
+        """
+        %1$s%2$s UNION ALL SELECT %3$s.subject, %3$s.generation, false FROM cenotaph.key %3$s
+        WHERE %3$s.hash = %4$s AND %5$s"""
+            .formatted(
+                byJoin(via, row),
+                newerThanKey(via, row),
+                key,
+                KeyedHash.of(via.key(row)),
+                holds(via, row, key));
+    if (!outlivesAnonymizing(via)) {
+      return all;
+    }
+    return """
+        SELECT * FROM (%1$s) %2$s WHERE NOT EXISTS (SELECT FROM cenotaph.key %3$s
+          WHERE %3$s.hash = %4$s AND %3$s.subject = %2$s.subject AND %3$s.generation = %2$s.generation)"""
+        .formatted(all, alias(), key, KeyedHash.of(table.anonymizedKey(row)));
+  }
+
+  /** The claims of the rows that this one joins. It reads no other column of the row. */
+  String byJoin(Link.Via link, String row) {
+    String joined = alias();
+    String claim = alias();
+    return "SELECT %s.* FROM %s %s, LATERAL (%s) %s WHERE %s"
+        .formatted(
+            claim,
+            link.target().object("rows"),
+            joined,
+            Quote.join(link.target().links, " UNION ALL ", each -> "(" + of(each, joined) + ")"),
+            claim,
+            on(link, row, joined));
+  }
+
+  /** Whether rows with the same join key can have different claims. */
+  static boolean variesByRow(Link.Via link) {
+    return link.table().rule.stamped() || outlivesAnonymizing(link);
+  }
+
+  String dead(Link link, String row) {
+    return link instanceof Link.Direct
+        ? "(%s AND NOT %s)".formatted(link.present(row), live(link, row))
+        : "(NOT %s AND EXISTS (%s))".formatted(live(link, row), of(link, row));
+  }
+
+  /** That an erasure has yet to deal with the row, on account of this link. */
+  String pending(Link link, String row) {
+    return "(" + dead(link, row) + " AND " + actionable(link, row) + ")";
+  }
+
+  String anyPending(PersonalTable table, String row) {
+    return Quote.any(table.links, link -> pending(link, row));
+  }
+
+  /** A dead link that has no column to cut is left as it is, while the row has another owner. */
+  String actionable(Link link, String row) {
+    return link.cutBy().isEmpty()
+        ? "NOT " + anyLive(link.table().linksOtherThan(link), row)
+        : "true";
+  }
+
+  /** An anonymized row keeps such a link, so the record of its anonymizing ends the claim. */
+  private static boolean outlivesAnonymizing(Link.Via link) {
+    return link.table().anonymizes() && link.cutBy().isEmpty();
+  }
+
+  /**
+   * That a recorded key claims the row. A stamped row is of those who were erased next after it.
+   */
+  private static String holds(Link.Via link, String row, String key) {
+    String unreleased = "NOT " + key + ".released";
+    if (!link.table().rule.stamped()) {
+      return unreleased;
+    }
+    return """
+        coalesce(%1$s.position = (SELECT min(later.position) FROM cenotaph.key later
+          WHERE later.hash = %1$s.hash AND later.position > %2$s), %3$s)"""
+        .formatted(key, Rule.STAMP.in(row), unreleased);
+  }
+
+  /** Whoever takes a key later does not get the rows that are kept under it. */
+  private static String newerThanKey(Link.Via link, String row) {
+    return link.table().rule.stamped()
+        ? " AND NOT cenotaph_private.predates(%s, %s)".formatted(link.key(row), Rule.STAMP.in(row))
+        : "";
+  }
+
+  private static String joined(Link.Via link, String row, String joined) {
+    return "FROM %s %s WHERE %s"
+        .formatted(link.target().object("rows"), joined, on(link, row, joined));
+  }
+
+  private static String on(Link.Via link, String row, String joined) {
+    return Quote.all(
+        link.pairs(), pair -> pair.type().equal(pair.other(), joined, pair.own().in(row)));
+  }
+}

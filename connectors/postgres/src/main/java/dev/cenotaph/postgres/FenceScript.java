@@ -1,0 +1,206 @@
+package dev.cenotaph.postgres;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The SQL that fences one table: its columns, its view, its policy and its triggers. */
+final class FenceScript {
+  /** Stands for the table or partition in the scripts that are kept for later partitions. */
+  private static final String MEMBER = "\0";
+
+  private final Schema schema;
+  private final PersonalTable table;
+  private final boolean writtenByTriggers;
+
+  FenceScript(Schema schema, PersonalTable table, boolean writtenByTriggers) {
+    this.schema = schema;
+    this.table = table;
+    this.writtenByTriggers = writtenByTriggers;
+  }
+
+  /** The tables that it has its owners through must come first. */
+  String sql() {
+    Map<String, String> triggers = triggers();
+    return "-- "
+        + table.name.replaceAll("\\R", " ")
+        + "\n"
+        + addColumns()
+        + view()
+        + new TableFunctions(schema, table).sql()
+        + """
+        INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
+        %s,
+        %s,
+        %s);
+        SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member WHERE id = %1$d;
+
+        """
+            .formatted(
+                table.id,
+                Quote.text(table.name),
+                Quote.text(table.rule.json()),
+                Quote.list(neededColumns(), column -> Quote.text(column.name())),
+                Quote.list(triggers.keySet(), Quote::text),
+                table.simple(),
+                format(policy()),
+                format(
+                    Quote.join(
+                        triggers.entrySet(),
+                        "\n",
+                        each -> trigger(each.getKey(), each.getValue()))),
+                format(trigger("zzz_cen_sweep", sweepTrigger())));
+  }
+
+  /** A constant default rewrites no row. */
+  private String addColumns() {
+    List<String> added = new ArrayList<>();
+    for (Link.Direct link : table.directLinks()) {
+      if (link.generation() != null) {
+        added.add(link.generation().sql() + " bigint NOT NULL DEFAULT 1");
+      }
+    }
+    if (table.rule.stamped()) {
+      added.add(Rule.STAMP.sql() + " bigint NOT NULL DEFAULT 0");
+    }
+    if (table.identity().contains(Rule.ROW_ID)) {
+      added.add(Rule.ROW_ID.sql() + " uuid");
+    }
+    return Quote.join(
+        added,
+        "",
+        column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column));
+  }
+
+  private Set<Column> joinedColumns() {
+    Set<Column> joined = new LinkedHashSet<>();
+    schema.viaLinks().stream()
+        .filter(link -> link.target() == table)
+        .forEach(link -> link.pairs().forEach(pair -> joined.add(pair.other())));
+    return joined;
+  }
+
+  private Set<Column> neededColumns() {
+    Set<Column> needed = new LinkedHashSet<>(table.judgedColumns());
+    needed.addAll(joinedColumns());
+    needed.addAll(table.anonymized());
+    needed.addAll(table.identity());
+    PostgresConfig.Keep keep = table.keep();
+    if (keep != null && keep.from() != null) {
+      needed.add(table.column(keep.from()));
+    }
+    return needed;
+  }
+
+  /** Other tables' policies join this view, which reads beneath every policy and needs no grant. */
+  private String view() {
+    Set<Column> columns = joinedColumns();
+    if (columns.isEmpty()) {
+      return "";
+    }
+    columns.addAll(table.judgedColumns());
+    return "CREATE VIEW %s AS SELECT %s FROM %s;\n"
+        .formatted(table.object("rows"), Quote.list(columns, Column::sql), table.name);
+  }
+
+  private String policy() {
+    Claims claims = Claims.forPolicy();
+    String validating = "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
+    String start = "CREATE POLICY cenotaph_fence ON " + MEMBER + " AS RESTRICTIVE\n";
+    if (table.simple()) {
+      Link.Direct link = table.directLinks().get(0);
+      return start
+          + """
+          USING (CASE WHEN %1$s THEN %2$s OR %4$s ELSE cenotaph_private.current(%3$s) OR %4$s END)
+          WITH CHECK (CASE WHEN %1$s AND %2$s THEN true ELSE cenotaph_private.admit(%3$s) END)"""
+              .formatted(
+                  Claims.seen(link.subject(MEMBER)),
+                  claims.current(link, MEMBER),
+                  link.column().in(MEMBER) + "::text, " + claims.generation(link, MEMBER),
+                  validating);
+    }
+    return start
+        + """
+        USING (CASE WHEN %s OR (NOT %s AND %s IS NOT NULL) THEN true
+          ELSE %s -> 'live' IS DISTINCT FROM 'false' OR %s END)
+        WITH CHECK (true)"""
+            .formatted(
+                claims.anyLive(table.links, MEMBER),
+                Quote.any(table.links, link -> link.present(MEMBER)),
+                Claims.UNSEEN,
+                TableFunctions.bestClaim(table, MEMBER),
+                validating);
+  }
+
+  /** Triggers fire in the order of their names, and zzz_cenotaph must see the final row. */
+  private Map<String, String> triggers() {
+    Map<String, String> triggers = new LinkedHashMap<>();
+    for (Link.Direct link : table.directLinks()) {
+      Column generation = link.generation();
+      if (generation != null) {
+        triggers.put(
+            "aaa_cenotaph_" + link.number(),
+            """
+            BEFORE UPDATE OF %1$s ON %2$s FOR EACH ROW WHEN (NEW.%1$s <> 1)
+            EXECUTE FUNCTION cenotaph_private.note_stated('%3$d_%4$d', %5$s, %6$s)"""
+                .formatted(
+                    generation.sql(),
+                    MEMBER,
+                    table.id,
+                    link.number(),
+                    Quote.text(link.column().name()),
+                    Quote.text(generation.name())));
+      }
+    }
+    if (table.anonymizes()) {
+      String refilled = TableFunctions.refilled(table);
+      String moved =
+          Quote.any(
+              table.identity(),
+              c -> "OLD.%1$s::text IS DISTINCT FROM NEW.%1$s::text".formatted(c.sql()));
+      String run = " EXECUTE FUNCTION " + table.object("anonymized") + "()";
+      triggers.put(
+          "zzz_cen_anonymized",
+          "BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s OR %s)".formatted(MEMBER, refilled, moved)
+              + run);
+      triggers.put("zzz_cen_deleted", "AFTER DELETE ON " + MEMBER + " FOR EACH ROW" + run);
+    }
+    triggers.put(
+        "zzz_cenotaph",
+        "BEFORE INSERT OR UPDATE ON %s FOR EACH ROW%s EXECUTE FUNCTION %s()"
+            .formatted(MEMBER, unlessThePolicyJudges(), table.object("judge")));
+    return triggers;
+  }
+
+  private String unlessThePolicyJudges() {
+    if (!table.simple()) {
+      return "";
+    }
+    return " WHEN (NOT row_security_active(%s::regclass) OR %s <> 1%s)"
+        .formatted(
+            MEMBER + MEMBER,
+            new Claims().generation(table.directLinks().get(0), "NEW"),
+            writtenByTriggers ? " OR pg_trigger_depth() > 0" : "");
+  }
+
+  private String sweepTrigger() {
+    return """
+        AFTER UPDATE OR DELETE ON %s FOR EACH ROW
+        WHEN (pg_trigger_depth() > 0 AND cenotaph.sweeping()) EXECUTE FUNCTION %s()"""
+        .formatted(MEMBER, table.object("spare"));
+  }
+
+  private static String trigger(String name, String definition) {
+    return "CREATE TRIGGER %1$s %2$s;\nALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s;"
+        .formatted(name, definition, MEMBER);
+  }
+
+  /** A script as an argument of SQL's format(). A doubled {@link #MEMBER} becomes a literal. */
+  private static String format(String script) {
+    return Quote.body(
+        script.replace("%", "%%").replace(MEMBER + MEMBER, "%1$L").replace(MEMBER, "%1$s"));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.cenotaph.postgres;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One way in which a table's rows have an owner. */
+sealed interface Link {
+  PersonalTable table();
+
+  /** From 1, within its table. */
+  int number();
+
+  /** The table's own columns that make the link. */
+  List<Column> columns();
+
+  /** Those that are set to null to cut it. With none, the other table's rows hold the link. */
+  List<Column> cutBy();
+
+  /** That the row has no null in these columns. */
+  default String present(String row) {
+    return Quote.all(columns(), column -> column.in(row) + " IS NOT NULL");
+  }
+
+  /** A column that holds the owner's id. */
+  record Direct(PersonalTable table, int number, Column column, @Nullable Column generation)
+      implements Link {
+    @Override
+    public List<Column> columns() {
+      return List.of(column);
+    }
+
+    @Override
+    public List<Column> cutBy() {
+      return columns();
+    }
+
+    ValueType type() {
+      return ValueType.of(column);
+    }
+
+    /** The row's subject, to be compared byte for byte. */
+    String subject(String row) {
+      return column.in(row) + "::pg_catalog.text COLLATE pg_catalog.\"C\"";
+    }
+
+    /** Marks the generations that are kept in {@code cenotaph.key}, for want of a column. */
+    String generationKind() {
+      return "generation " + table.id + " " + column.name();
+    }
+
+    /** What such a generation is filed under. */
+    String generationKey(String row) {
+      List<String> parts = new ArrayList<>(List.of(subject(row)));
+      parts.addAll(table.identityTexts(row));
+      return KeyedHash.key(generationKind(), parts);
+    }
+  }
+
+  /** A column of this table, and the column of the target that it joins. */
+  record Pair(Column own, Column other, ValueType type) {}
+
+  /** A join to another personal table, whose rows' owners are this table's rows' owners. */
+  record Via(
+      PersonalTable table, int number, PersonalTable target, List<Pair> pairs, List<Column> cutBy)
+      implements Link {
+    public Via {
+      pairs = pairs.stream().sorted(Comparator.comparing(pair -> pair.other.name())).toList();
+    }
+
+    @Override
+    public List<Column> columns() {
+      return pairs.stream().map(Pair::own).toList();
+    }
+
+    /** Marks its recorded keys. All joins to the same columns share them, later ones too. */
+    String kind() {
+      return "key %d %s"
+          .formatted(target.id, Quote.list(pairs, pair -> pair.other.sql() + pair.type.folding()));
+    }
+
+    /** What the row's join key is filed under. */
+    String key(String row) {
+      return KeyedHash.key(
+          kind(), pairs.stream().map(pair -> pair.type.canonical(pair.own.in(row))).toList());
+    }
+  }
+}

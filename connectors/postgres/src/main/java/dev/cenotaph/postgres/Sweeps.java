@@ -1,0 +1,132 @@
+package dev.cenotaph.postgres;
+
+import dev.cenotaph.participant.Target;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A sweep's two transactions: the join keys first, and then a batch of rows. Engine loop only. */
+final class Sweeps {
+  /**
+   * Rows inserted so far into tables that no sweep reaches. It is empty if no sweep can add any.
+   */
+  private static final String INSERTED_ELSEWHERE =
+      """
+      SELECT format('%I.%I', schemaname, relname), n_tup_ins FROM pg_catalog.pg_stat_xact_user_tables
+      WHERE (SELECT cenotaph_private.sweep_runs_triggers()
+          OR EXISTS (SELECT FROM pg_catalog.pg_rewrite JOIN cenotaph.member ON relation = ev_class))
+        AND n_tup_ins > 0 AND schemaname <> 'cenotaph' AND relid NOT IN (SELECT relation FROM cenotaph.member)""";
+
+  private static final String AWAITS_ADOPTION =
+      """
+      SELECT FROM w WHERE through < 9223372036854775807 AND EXISTS (SELECT FROM cenotaph.adopting)
+        AND NOT EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = w.subject AND generation > through)""";
+
+  private final Database.Link link;
+  private final PostgresConfig config;
+
+  /**
+   * Those whose last batch was full. Recording all their keys again for each would be quadratic.
+   */
+  private final Set<Target> underWay = new HashSet<>();
+
+  Sweeps(Database.Link link, PostgresConfig config) {
+    this.link = link;
+    this.config = config;
+  }
+
+  long[] sweep(List<Target> asked, int limit) throws IOException {
+    Map<String, Target> widest = new LinkedHashMap<>();
+    for (Target target : asked) {
+      widest.merge(
+          target.subject(),
+          target,
+          (a, b) -> a.throughGeneration() > b.throughGeneration() ? a : b);
+    }
+    Targets targets = Targets.of(List.copyOf(widest.values()));
+    Targets fresh =
+        Targets.of(targets.list().stream().filter(each -> !underWay.remove(each)).toList());
+    Map<Target, Long> changed = batch(targets, fresh, limit, false);
+    changed.forEach(
+        (target, rows) -> {
+          if (rows >= limit) {
+            underWay.add(target);
+          }
+        });
+    long[] counts = new long[asked.size()];
+    for (int i = 0; i < counts.length; i++) {
+      Long rows = changed.remove(widest.get(asked.get(i).subject()));
+      counts[i] = rows == null ? 0 : rows;
+    }
+    return counts;
+  }
+
+  /**
+   * Sweeps the rows at the targets' places, which an index may not lead to, and drops the hints.
+   */
+  long sweepPlaces(Targets targets) throws IOException {
+    Map<Target, Long> changed = batch(targets, targets, Integer.MAX_VALUE, true);
+    link.transaction(
+        sql -> {
+          JoinKeys.dropHints(sql, targets.subjects());
+          return true;
+        });
+    return changed.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private Map<Target, Long> batch(Targets targets, Targets unrecorded, int limit, boolean byPlace)
+      throws IOException {
+    Schema schema =
+        link.transaction(
+            sql -> {
+              if (!targets.query(sql, AWAITS_ADOPTION, row -> true).isEmpty()) {
+                throw new IOException(
+                    "Waiting for the reopening, which decides whose the rows are");
+              }
+              Schema read = Schema.read(sql);
+              sql.followIndexes();
+              JoinKeys.recoverHints(sql, read, unrecorded);
+              JoinKeys.record(sql, read, unrecorded, byPlace);
+              return read;
+            });
+    return link.transaction(
+        sql -> {
+          Map<String, Long> before = insertedElsewhere(sql);
+          Sweeper sweeper = new Sweeper(sql, schema, targets, limit, byPlace);
+          sql.followIndexes();
+          Map<Target, Long> changed = sweeper.sweep();
+          if (!byPlace) {
+            sweeper.requireUnblocked();
+          }
+          if (!changed.isEmpty()) {
+            requireNoCopies(before, insertedElsewhere(sql));
+            schema.requireCurrent(sql);
+          }
+          return changed;
+        });
+  }
+
+  private static Map<String, Long> insertedElsewhere(Sql sql) throws SQLException {
+    Map<String, Long> inserted = new HashMap<>();
+    sql.list(
+        INSERTED_ELSEWHERE, row -> inserted.merge(row.getString(1), row.getLong(2), Long::sum));
+    return inserted;
+  }
+
+  private void requireNoCopies(Map<String, Long> before, Map<String, Long> after)
+      throws IOException {
+    for (var table : after.entrySet()) {
+      if (table.getValue() > before.getOrDefault(table.getKey(), 0L)
+          && !config.accepts(table.getKey())) {
+        throw new IOException(
+            "A trigger or rule would add rows to %s, which no sweep reaches. List it in \"tables\", or in \"accept\" if those rows hold nothing personal"
+                .formatted(table.getKey()));
+      }
+    }
+  }
+}

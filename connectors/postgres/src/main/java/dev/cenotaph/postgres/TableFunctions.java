@@ -1,0 +1,247 @@
+package dev.cenotaph.postgres;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** The functions that one table's policy and triggers call. */
+final class TableFunctions {
+  private static final String AS_OWNER = "SECURITY DEFINER SET search_path = pg_catalog, pg_temp";
+
+  private final Schema schema;
+  private final PersonalTable table;
+  private final List<Column> judged;
+  private final Claims claims = new Claims();
+
+  TableFunctions(Schema schema, PersonalTable table) {
+    this.schema = schema;
+    this.table = table;
+    judged = List.copyOf(table.judgedColumns());
+  }
+
+  /** A call that gives the best claim to a row by any link, as JSON, or null if it has none. */
+  static String bestClaim(PersonalTable table, String row) {
+    return "%s(0, %s, true)"
+        .formatted(table.object("owner"), Quote.list(table.judgedColumns(), c -> c.in(row)));
+  }
+
+  /** That an update fills in a column which anonymizing sets to null. */
+  static String refilled(PersonalTable table) {
+    return Quote.any(
+        table.nulled(),
+        column -> "num_nulls(OLD.%1$s) > num_nulls(NEW.%1$s)".formatted(column.sql()));
+  }
+
+  String sql() {
+    StringBuilder sql = new StringBuilder(owner());
+    table.viaLinks().forEach(link -> sql.append(askOwner(link)));
+    table.directLinks().stream()
+        .filter(link -> link.type().caseBlind())
+        .forEach(link -> sql.append(askSpelling(link)));
+    // Setting the search path would slow the writes of a simple table, whose code needs none.
+    sql.append(
+        function(
+            table.object("judge") + "() RETURNS trigger",
+            table.simple() ? "SECURITY DEFINER" : AS_OWNER,
+            new WriteJudge(schema, table).body()));
+    return sql + spare() + adopt() + (table.anonymizes() ? anonymized() : "");
+  }
+
+  /**
+   * Its arguments are a link or 0 for all, the judged columns, and whether the fences can be
+   * trusted. It must see a generation that the same statement has just filed.
+   */
+  private String owner() {
+    String all =
+        Quote.join(
+            table.links,
+            "\nUNION ALL ",
+            link ->
+                "SELECT * FROM (%s) c WHERE $1 IN (0, %d)"
+                    .formatted(claims.of(link, "t"), link.number()));
+    return function(
+        "%s(integer, %s, boolean) RETURNS jsonb"
+            .formatted(table.object("owner"), Quote.list(judged, TableFunctions::parameterType)),
+        (table.lacksGenerations() ? "" : "STABLE ") + AS_OWNER,
+        """
+        DECLARE
+          " claim" record;
+          " best" jsonb;
+        BEGIN
+          IF $%1$d AND NOT (cenotaph.leased() OR cenotaph.sweeping()) THEN
+            PERFORM cenotaph.closed();
+          END IF;
+          FOR " claim" IN SELECT c.* FROM (SELECT %2$s) t, LATERAL (%3$s) c LOOP
+            " best" := jsonb_build_object('subject', " claim".subject, 'generation', " claim".generation,
+              'live', " claim".standing AND $%1$d AND cenotaph_private.current(" claim".subject, " claim".generation));
+            EXIT WHEN " best" -> 'live' = 'true';
+          END LOOP;
+          RETURN " best";
+        END"""
+            .formatted(
+                judged.size() + 2,
+                fields((i, column) -> "$" + (i + 2) + " AS " + column.sql()),
+                all));
+  }
+
+  /** Plain "character" would mean one character in a cast. */
+  private static String parameterType(Column column) {
+    return column.type().equals("character") ? "bpchar" : column.type();
+  }
+
+  /** The same for one link, in the form that the link to the database can ask. */
+  private String askOwner(Link.Via link) {
+    return question(
+        "owner",
+        link,
+        "%s(%d, %s, ($1 -> -1)::boolean)"
+            .formatted(
+                table.object("owner"),
+                link.number(),
+                fields((i, column) -> "($1 ->> %d)::%s".formatted(i, parameterType(column)))));
+  }
+
+  /** A fenced subject whose id the column takes for the given one, unless that has a fence too. */
+  private String askSpelling(Link.Direct link) {
+    return "CREATE INDEX %s ON cenotaph.fence ((%s));\n"
+            .formatted("spelling_%d_%d".formatted(table.id, link.number()), folded(link, "subject"))
+        + question(
+            "spelling",
+            link,
+            """
+            (SELECT CASE WHEN NOT bool_or(subject = $1 ->> 0) THEN min(subject) END
+              FROM cenotaph.fence WHERE %s = %s)"""
+                .formatted(folded(link, "subject"), folded(link, "($1 ->> 0)")));
+  }
+
+  /** An id in a form that a plain index can compare as the column does. */
+  static String folded(Link.Direct link, String id) {
+    return link.type().isCitext()
+        ? "lower(" + id + " COLLATE \"C\")"
+        : id + " COLLATE " + link.type().blindCollation();
+  }
+
+  static String questionName(String topic, Link link) {
+    return "%s_%d_%d".formatted(topic, link.table().id, link.number());
+  }
+
+  private static String question(String topic, Link link, String answer) {
+    return function(
+        "cenotaph_rules.ask_" + questionName(topic, link) + "(jsonb) RETURNS text",
+        "",
+        "BEGIN\n  RETURN " + answer + ";\nEND");
+  }
+
+  /**
+   * Stops a trigger of the team's, set off by a sweep, from doing what the sweep itself may not.
+   */
+  private String spare() {
+    String erased =
+        Quote.any(
+            table.links,
+            link ->
+                """
+                EXISTS (SELECT FROM (%s) c
+                  WHERE NOT (c.standing AND cenotaph_private.current(c.subject, c.generation)))"""
+                    .formatted(claims.of(link, "OLD")));
+    return function(
+        table.object("spare") + "() RETURNS trigger",
+        AS_OWNER,
+        """
+        BEGIN
+          IF NOT %s OR (TG_OP = 'DELETE' AND (%b OR %s -> 'live' = 'true')) THEN
+            RAISE 'a trigger would %% a row of %% that this erasure must leave as it is',
+              lower(TG_OP), TG_RELID::regclass;
+          END IF;
+          RETURN NULL;
+        END"""
+            .formatted(
+                erased, table.anonymizes() || table.keep() != null, bestClaim(table, "OLD")));
+  }
+
+  /** Gives one subject column's rows the generations of the subjects who have been reopened. */
+  private String adopt() {
+    List<String> steps = new ArrayList<>();
+    for (Link.Direct link : table.directLinks()) {
+      String older =
+          "f.subject = %s AND NOT f.erased AND %s < f.generation"
+              .formatted(link.subject("t"), claims.generation(link, "t"));
+      String rows = "FROM %s t JOIN cenotaph.fence f ON %s".formatted(table.name, older);
+      Column generation = link.generation();
+      String change =
+          generation == null
+              ? """
+              INSERT INTO cenotaph.key SELECT %s, f.subject, f.generation, %s, f.position %s
+              ON CONFLICT DO NOTHING"""
+                  .formatted(
+                      KeyedHash.of(link.generationKey("t")),
+                      Quote.text(link.generationKind()),
+                      rows)
+              : "PERFORM cenotaph_private.quietly(%d, %s)"
+                  .formatted(
+                      table.id,
+                      Quote.text(
+                          "UPDATE %s t SET %s = f.generation FROM cenotaph.fence f WHERE %s"
+                              .formatted(table.name, generation.sql(), older)));
+      steps.add(
+          """
+            IF $1 = %s AND EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1 AND NOT erased) THEN
+              IF EXISTS (SELECT %s) THEN
+                %s;
+              END IF;
+            END IF;
+          """
+              .formatted(Quote.text(link.column().name()), rows, change));
+    }
+    return function(
+        table.object("adopt") + "(name) RETURNS void",
+        "",
+        "BEGIN\n" + String.join("", steps) + "END");
+  }
+
+  /** Refuses to fill in an anonymized row again, and follows the row if its identity changes. */
+  private String anonymized() {
+    return function(
+        table.object("anonymized") + "() RETURNS trigger",
+        AS_OWNER,
+        """
+        DECLARE
+          " hash" bytea := %s;
+          " was" cenotaph.key := (SELECT k FROM cenotaph.key k WHERE k.hash = " hash" LIMIT 1);
+        BEGIN
+          IF " was" IS NULL THEN
+            RETURN NEW;
+          ELSIF TG_OP = 'DELETE' THEN
+            -- An update that moves a row to another partition deletes it here.
+            DELETE FROM cenotaph.key WHERE hash = " hash" AND NOT EXISTS (SELECT FROM %s t WHERE %s);
+          ELSIF %s AND NOT cenotaph_private.admit(" was".subject, " was".generation) THEN
+            RETURN NULL;
+          ELSE
+            %s;
+          END IF;
+          RETURN NEW;
+        END"""
+            .formatted(
+                KeyedHash.of(table.anonymizedKey("OLD")),
+                table.name,
+                Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("OLD"))),
+                refilled(table),
+                table.identity().contains(Rule.ROW_ID)
+                    ? "NEW.%1$s := OLD.%1$s".formatted(Rule.ROW_ID.sql())
+                    : """
+                    INSERT INTO cenotaph.key SELECT %s, subject, generation, kind, position
+                    FROM cenotaph.key WHERE hash = " hash" ON CONFLICT DO NOTHING"""
+                        .formatted(KeyedHash.of(table.anonymizedKey("NEW")))));
+  }
+
+  private String fields(BiFunction<Integer, Column, String> each) {
+    return Quote.list(
+        IntStream.range(0, judged.size()).boxed().toList(), i -> each.apply(i, judged.get(i)));
+  }
+
+  private static String function(String signature, String options, String body) {
+    return "CREATE FUNCTION %s LANGUAGE plpgsql %s AS %s;\n"
+        .formatted(signature, options, Quote.body(body));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.cenotaph.postgres;
+
+import dev.cenotaph.participant.Target;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subjects of a query, as its relation {@code w}. Each has its place in the list as {@code n},
+ * and its id as every type of subject column would read it, so that an index can find its rows.
+ */
+record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, String> places) {
+  private static final String RELATION =
+      """
+      WITH w AS MATERIALIZED (SELECT * FROM unnest(?::integer[], ?::text[], ?::bigint[], ?::bigint[],
+        ?::text[], ?::text[]::bigint[], ?::text[]::numeric[], ?::text[]::uuid[])
+        w (n, subject, through, room, places, as_bigint, as_numeric, as_uuid))
+      """;
+
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
+
+  /** As PostgreSQL reads one: in either case, in braces or not, with hyphens or not. */
+  private static final Pattern UUID =
+      Pattern.compile("(?i)([0-9a-f]{4}-?){7}[0-9a-f]{4}|\\{([0-9a-f]{4}-?){7}[0-9a-f]{4}}");
+
+  static Targets of(List<Target> list) {
+    return new Targets(list, target -> Long.MAX_VALUE, target -> "{}");
+  }
+
+  static Targets allOf(String subject) {
+    return of(List.of(new Target(subject, Long.MAX_VALUE)));
+  }
+
+  /** The id in {@code w} as a value of this type, which is null if it is no such value. */
+  static String id(ValueType type) {
+    return switch (type.name()) {
+      case "bigint", "numeric", "uuid" -> "w.as_" + type.name();
+      default -> "w.subject";
+    };
+  }
+
+  /** Runs a query that follows the WITH clause of {@code w}. */
+  <T> List<T> query(Sql sql, String query, Sql.Reader<T> reader) throws SQLException {
+    return list.isEmpty() ? List.of() : sql.list(RELATION + query, reader, values());
+  }
+
+  void run(Sql sql, String statement) throws SQLException {
+    if (!list.isEmpty()) {
+      sql.run(RELATION + statement, values());
+    }
+  }
+
+  void stream(Sql sql, String query, Sql.Reader<Boolean> wantsMore, List<Object> more)
+      throws SQLException {
+    List<Object> values = new ArrayList<>(List.of(values()));
+    values.addAll(more);
+    sql.stream(RELATION + query, wantsMore, values.toArray());
+  }
+
+  String[] subjects() {
+    return texts(Target::subject);
+  }
+
+  private Object[] values() {
+    return new Object[] {
+      IntStream.range(0, list.size()).toArray(),
+      subjects(),
+      list.stream().mapToLong(Target::throughGeneration).toArray(),
+      list.stream().mapToLong(room).toArray(),
+      texts(places::apply),
+      texts(target -> asInteger(target.subject())),
+      texts(target -> NUMBER.matcher(target.subject()).matches() ? target.subject() : null),
+      texts(target -> UUID.matcher(target.subject()).matches() ? target.subject() : null)
+    };
+  }
+
+  private String[] texts(Function<Target, @Nullable String> each) {
+    return list.stream().map(each).toArray(String[]::new);
+  }
+
+  private static @Nullable String asInteger(String id) {
+    try {
+      return NUMBER.matcher(id).matches() ? "" + new BigDecimal(id).longValueExact() : null;
+    } catch (ArithmeticException notAnInteger) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.cenotaph.postgres;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The body of the trigger that judges a table's inserts and updates. For a simple table it runs
+ * with the caller's search path, so that code names the schema of every operator and function.
+ */
+final class WriteJudge {
+  private static final String IS = " OPERATOR(pg_catalog.=) ";
+  private static final String UPDATE = "TG_OP" + IS + "'UPDATE'";
+
+  private final Schema schema;
+  private final PersonalTable table;
+  private final Claims claims = new Claims();
+
+  WriteJudge(Schema schema, PersonalTable table) {
+    this.schema = schema;
+    this.table = table;
+  }
+
+  String body() {
+    // A sweep changes rows that are about to go, and so may the triggers that it sets off.
+    return """
+        DECLARE
+          " observed" pg_catalog.int8;
+          " shared" boolean := false;
+        BEGIN
+        %s  IF cenotaph.leased() AND cenotaph.sees_all() THEN
+            IF %s THEN
+              RETURN NEW;
+            END IF;
+          END IF;
+          IF %s AND cenotaph.sweeping() AND (pg_catalog.pg_trigger_depth()%s1 OR %s) THEN
+            RETURN NEW;
+          END IF;
+        %s%s  RETURN NEW;
+        END"""
+        .formatted(
+            stamp(),
+            Quote.all(table.links, this::plainlyLive),
+            UPDATE,
+            IS,
+            Quote.all(table.links, WriteJudge::unchanged),
+            shared(),
+            Quote.join(table.links, "", this::judge));
+  }
+
+  private String stamp() {
+    if (!table.rule.stamped()) {
+      return "";
+    }
+    return """
+          NEW.%1$s := CASE WHEN %2$s AND %3$s THEN OLD.%1$s
+            ELSE cenotaph_private.newest('position', NULL)::bigint END;
+        """
+        .formatted(Rule.STAMP.sql(), UPDATE, Quote.any(table.viaLinks(), this::staysJoined));
+  }
+
+  private String staysJoined(Link.Via link) {
+    return "(" + link.present("NEW") + " AND " + unchanged(link) + ")";
+  }
+
+  /** That the link needs no closer look, which is so for nearly every write. */
+  private String plainlyLive(Link link) {
+    if (link instanceof Link.Direct direct) {
+      String fenced =
+          direct.type().caseBlind()
+              ? TableFunctions.folded(direct, "f.subject")
+                  + IS
+                  + TableFunctions.folded(direct, direct.column().in("NEW") + "::text")
+              : "f.subject" + IS + direct.subject("NEW");
+      Column generation = direct.generation();
+      return (generation == null ? "" : generation.in("NEW") + IS + "1 AND ")
+          + "NOT EXISTS (SELECT FROM cenotaph.fence f WHERE %s)".formatted(fenced);
+    }
+    Link.Via via = (Link.Via) link;
+    return "(NOT %s OR (%s AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)))"
+        .formatted(link.present("NEW"), claims.joinsLive(via, "NEW"), KeyedHash.of(via.key("NEW")));
+  }
+
+  /** A live owner may go on changing a row that still names an erased one. */
+  private String shared() {
+    if (table.links.size() == 1) {
+      return "";
+    }
+    return """
+          IF cenotaph.leased() THEN
+            " shared" := coalesce(%s -> 'live' = 'true', false);
+          END IF;
+        """
+        .formatted(TableFunctions.bestClaim(table, "NEW"));
+  }
+
+  private String judge(Link link) {
+    List<String> when = new ArrayList<>();
+    String steps;
+    if (link instanceof Link.Direct direct) {
+      steps = judge(direct);
+      if (table.links.size() > 1) {
+        when.add(
+            "NOT (\" shared\" AND %s AND %s AND NOT cenotaph_private.current(%s, %s))"
+                .formatted(
+                    UPDATE,
+                    unchanged(link),
+                    direct.subject("OLD"),
+                    claims.generation(direct, "OLD")));
+      }
+    } else {
+      steps = judge((Link.Via) link);
+    }
+    when.add(0, link.present("NEW"));
+    return "  IF " + String.join(" AND ", when) + " THEN\n" + steps + "  END IF;\n";
+  }
+
+  private String judge(Link.Direct link) {
+    Column generation = link.generation();
+    String subject = link.column().in("NEW") + "::pg_catalog.text";
+    String observed =
+        generation == null
+            ? "%s, NULL, NULL".formatted(claims.generation(link, "OLD"))
+            : "%s, '%d_%d', pg_catalog.textcat(TG_RELID::pg_catalog.text, %s)"
+                .formatted(
+                    generation.in("NEW"),
+                    table.id,
+                    link.number(),
+                    "CASE WHEN " + UPDATE + " THEN OLD.ctid::pg_catalog.text END");
+    return """
+            " observed" := cenotaph_private.observed(%1$s, %2$s);
+            IF NOT cenotaph_private.admit(%1$s, " observed")%3$s THEN
+              RETURN NULL;
+            END IF;
+            %4$s;
+        """
+        .formatted(
+            subject,
+            observed,
+            link.type().caseBlind() ? " OR NOT " + admitSpelling(link, subject) : "",
+            generation == null ? fileGeneration(link) : generation.in("NEW") + " := \" observed\"");
+  }
+
+  /**
+   * A query for an erased id would find a row with another spelling of it. So a new spelling is
+   * that subject's, while one that already has rows is a subject of its own.
+   */
+  private String admitSpelling(Link.Direct link, String subject) {
+    List<Link.Direct> blind =
+        schema.tables.stream()
+            .flatMap(each -> each.directLinks().stream())
+            .filter(each -> each.type().caseBlind())
+            .toList();
+    String known =
+        Quote.any(
+            blind,
+            each ->
+                "EXISTS (SELECT FROM %s t WHERE %s AND %s = %s)"
+                    .formatted(
+                        each.table().name,
+                        each.type().equal(each.column(), "t", subject),
+                        each.subject("t"),
+                        subject));
+    return "(%s OR cenotaph_private.admit(cenotaph_private.newest('%s', jsonb_build_array(%s)), 1))"
+        .formatted(known, TableFunctions.questionName("spelling", link), subject);
+  }
+
+  /** A kept row with the same key must not become a live one, though the insert will fail. */
+  private String fileGeneration(Link.Direct link) {
+    String taken =
+        table.identity().isEmpty()
+            ? "false"
+            : "TG_OP = 'INSERT' AND EXISTS (SELECT FROM %s t WHERE %s)"
+                .formatted(
+                    table.name,
+                    Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("NEW"))));
+    return """
+        INSERT INTO cenotaph.key SELECT %s, %s, " observed", %s, 0
+            WHERE " observed" > 1 AND NOT (%s) ON CONFLICT DO NOTHING"""
+        .formatted(
+            KeyedHash.of(link.generationKey("NEW")),
+            link.subject("NEW"),
+            Quote.text(link.generationKind()),
+            taken);
+  }
+
+  private String judge(Link.Via link) {
+    String excused =
+        link.cutBy().isEmpty()
+            ? "\" shared\""
+            : "\" shared\" AND %s AND %s".formatted(UPDATE, unchanged(link));
+    return """
+            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), %s, %s) THEN
+              RETURN NULL;
+            END IF;
+        """
+        .formatted(
+            TableFunctions.questionName("owner", link),
+            Quote.list(table.judgedColumns(), column -> column.in("NEW")),
+            KeyedHash.of(link.key("NEW")),
+            excused);
+  }
+
+  private static String unchanged(Link link) {
+    List<Column> columns = new ArrayList<>(link.columns());
+    if (link instanceof Link.Direct direct && direct.generation() != null) {
+      columns.add(direct.generation());
+    }
+    // This compares the stored bytes, and takes two nulls for the same.
+    return "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
+        .formatted(Quote.list(columns, c -> c.in("OLD")), Quote.list(columns, c -> c.in("NEW")));
+  }
+}

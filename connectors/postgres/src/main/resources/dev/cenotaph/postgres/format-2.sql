@@ -1,0 +1,77 @@
+-- What format 2 adds to the tables of format 1.
+ALTER TABLE cenotaph.state
+  ADD owner bigint NOT NULL DEFAULT 0,
+  ADD last_table_id integer NOT NULL DEFAULT 0,
+  ADD repaired_at_ms bigint NOT NULL DEFAULT 0;
+UPDATE cenotaph.state SET format = 2;
+ALTER TABLE cenotaph.fence ADD erased_at timestamptz DEFAULT now();
+ALTER TABLE cenotaph.backup ADD recorded boolean NOT NULL DEFAULT false;
+CREATE TABLE cenotaph.deleted_backup (id text PRIMARY KEY, at timestamptz NOT NULL);
+CREATE UNLOGGED SEQUENCE cenotaph.heartbeat;
+
+-- Apps may not name anything in this schema. Policies were parsed when they were made, so they can
+-- still use it. That is how every query meets the fences while no role can list them.
+CREATE SCHEMA cenotaph_private;
+CREATE VIEW cenotaph_private.fence AS SELECT subject, generation, erased FROM cenotaph.fence;
+
+-- The personal tables. The three scripts are formats, whose argument is a table or a partition.
+CREATE TABLE cenotaph.attached (
+  id integer PRIMARY KEY,
+  relation regclass NOT NULL UNIQUE,
+  rule jsonb NOT NULL,
+  -- What the fence needs the table to go on having.
+  columns name[] NOT NULL,
+  triggers name[] NOT NULL,
+  policy_judges_writes boolean NOT NULL,
+  policy_script text NOT NULL,
+  trigger_script text NOT NULL,
+  sweep_script text NOT NULL
+);
+
+-- A name of * stands for every table of the schema.
+CREATE TABLE cenotaph.impersonal (schema name, name name, PRIMARY KEY (schema, name));
+
+-- Subject columns whose rows predate their generations. Until the agent has installed every fence,
+-- the rows of a reopened subject are taken for its new ones. A restored dump has another copy_id,
+-- because its rows may be older than the erasure.
+CREATE TABLE cenotaph.adopting (
+  attached integer,
+  subject name,
+  copy_id bigint NOT NULL DEFAULT 'cenotaph.state'::regclass::oid,
+  PRIMARY KEY (attached, subject)
+);
+
+-- The views that attach made obey the fence, so that detach can put them back.
+CREATE TABLE cenotaph.bound_view (relation regclass PRIMARY KEY);
+
+CREATE TABLE cenotaph.secret (secret bytea PRIMARY KEY);
+INSERT INTO cenotaph.secret VALUES (uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()));
+
+-- What is known of a value by its keyed hash. Mostly it is a join key that led to an erased subject.
+-- The kind says which join, or else that a row was anonymized or written at a later generation.
+CREATE TABLE cenotaph.key (
+  hash bytea,
+  subject text COLLATE "C",
+  generation bigint,
+  kind text COLLATE "C" NOT NULL,
+  -- The place in the fence log of the erasure of the key's last owner.
+  position bigint NOT NULL,
+  -- A live subject has taken the key since.
+  released boolean NOT NULL DEFAULT false,
+  PRIMARY KEY (hash, subject, generation)
+);
+CREATE INDEX ON cenotaph.key (subject, kind);
+
+-- No index finds a row by a hash, so the keys themselves wait here until the rows are verified to
+-- be gone. They reach no log and no base backup. If they are lost, a scan finds them again.
+CREATE UNLOGGED TABLE cenotaph.hint (
+  subject text COLLATE "C" NOT NULL,
+  kind text COLLATE "C" NOT NULL,
+  hash bytea NOT NULL,
+  key text[] NOT NULL
+);
+CREATE INDEX ON cenotaph.hint (subject, kind, hash);
+
+-- When each erasure next has kept rows that fall due.
+CREATE TABLE cenotaph.reminder (position bigint PRIMARY KEY, due_ms bigint NOT NULL);
+CREATE INDEX ON cenotaph.reminder (due_ms);

@@ -1,0 +1,98 @@
+-- The lease, and which agent may grant it.
+
+-- Differs for each start of the server and each copy of the database. A lease is stored as this
+-- plus its end, so one that was carried over by a dump or a cold copy is a meaningless number.
+CREATE OR REPLACE FUNCTION cenotaph.epoch() RETURNS bigint STABLE
+RETURN hashtextextended(pg_relation_filepath('cenotaph.lease') COLLATE "C",
+  (date_part('epoch', pg_postmaster_start_time()) * 1000000)::bigint) >> 2;
+
+-- The same, worked out once for each plan. A plan ends with its server's start, and one that names
+-- the sequence is made again when the sequence is.
+CREATE OR REPLACE FUNCTION cenotaph.planned_epoch() RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN cenotaph.epoch();
+END $$;
+
+-- From 1 to 65,536 ms are left. No lease is longer than 60.5 s.
+CREATE OR REPLACE FUNCTION cenotaph.leased() RETURNS boolean
+RETURN ((pg_sequence_last_value('cenotaph.lease') - (cenotaph.planned_epoch() + 1)
+  - cenotaph.now_ms()) >> 16 = 0) IS TRUE;
+
+CREATE OR REPLACE FUNCTION cenotaph.is_agent() RETURNS boolean STABLE LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT pg_has_role(session_user, nspowner, 'USAGE') FROM pg_namespace WHERE nspname = 'cenotaph');
+END $$;
+
+-- A database that is closed opens only after a sweep, so the triggers and foreign keys that a sweep
+-- sets off need no lease.
+CREATE OR REPLACE FUNCTION cenotaph.sweeping() RETURNS boolean STABLE
+RETURN (current_setting('cenotaph.sweeping', true) = 'on'
+  AND cenotaph.is_agent()) IS TRUE;
+
+-- Whether the caller's snapshot shows every installed fence.
+CREATE OR REPLACE FUNCTION cenotaph.sees_all() RETURNS boolean
+RETURN pg_visible_in_snapshot(
+  pg_sequence_last_value('cenotaph.installed_by')::text::xid8, pg_current_snapshot());
+
+-- Called after fences have been committed. The lock keeps a late call from setting an older value.
+CREATE OR REPLACE FUNCTION cenotaph.publish() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock('cenotaph.installed_by'::regclass::oid::integer, 0);
+  PERFORM setval('cenotaph.installed_by', installed_by::text::bigint) FROM cenotaph.state;
+END $$;
+
+-- Whether no later agent has claimed the database, which none can until this transaction ends.
+CREATE OR REPLACE FUNCTION cenotaph.still_owned(by_owner bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared('cenotaph.lease'::regclass::oid::integer, 0);
+  RETURN NOT EXISTS (SELECT FROM cenotaph.state WHERE owner > by_owner);
+END $$;
+
+-- Ends the transactions of earlier agents, because one that is paused would never let go.
+CREATE OR REPLACE FUNCTION cenotaph.end_other_agents() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  lock oid := 'cenotaph.lease'::regclass;
+BEGIN
+  FOR attempt IN 1..1000 LOOP
+    IF pg_try_advisory_xact_lock(lock::integer, 0) THEN
+      RETURN;
+    END IF;
+    PERFORM pg_terminate_backend(pid) FROM pg_locks
+    WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (lock, 0::oid, 2) AND granted
+      AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+  RAISE 'an earlier agent still has a transaction open';
+END $$;
+
+-- While these tables are small, the planner would read all of one for each row that is checked.
+-- These rows make it use the index. They change nothing, and no valid id holds a space.
+CREATE OR REPLACE FUNCTION cenotaph.pad() RETURNS void LANGUAGE sql AS $$
+  INSERT INTO cenotaph.fence SELECT 'padding ' || n, 1, -n FROM generate_series(0, 1999) n
+  ON CONFLICT DO NOTHING;
+  INSERT INTO cenotaph.key SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', 0
+  FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
+  ANALYZE (SKIP_LOCKED) cenotaph.fence, cenotaph.key
+$$;
+
+-- Lists a backup on certificates.
+CREATE OR REPLACE FUNCTION cenotaph.note_backup(id text, kept_for interval) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO cenotaph.backup SELECT id, now(), now() + kept_for, progress, purged FROM cenotaph.state
+$$;
+
+-- Takes it off them again, even if a restore has lost its note.
+CREATE OR REPLACE FUNCTION cenotaph.note_backup_deleted(id text) RETURNS void LANGUAGE sql AS $$
+  DELETE FROM cenotaph.backup b WHERE b.id = note_backup_deleted.id;
+  INSERT INTO cenotaph.deleted_backup VALUES (id, clock_timestamp())
+  ON CONFLICT (id) DO UPDATE SET at = excluded.at
+$$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.backup_deleted() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM cenotaph.note_backup_deleted(OLD.id);
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER deleted AFTER DELETE ON cenotaph.backup
+FOR EACH ROW EXECUTE FUNCTION cenotaph_private.backup_deleted();

@@ -1,0 +1,139 @@
+-- A refusal must outlast its transaction's rollback, and an old snapshot must meet new fences, so
+-- both go through a second, short-lived connection to this database.
+
+-- Dumps hold no roles, so the agent calls this at each start. The role has no privileges. Its
+-- password stays, because a transaction with an older snapshot would still use the old one.
+CREATE OR REPLACE FUNCTION cenotaph.renew_link() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  role_name name := 'cenotaph_' || (SELECT oid FROM pg_database WHERE datname = current_database());
+  password text := coalesce((SELECT l.password FROM cenotaph_link.login l WHERE l.role = role_name),
+    gen_random_uuid()::text);
+BEGIN
+  IF to_regrole(role_name) IS NULL THEN
+    EXECUTE format('CREATE ROLE %I LOGIN', role_name);
+  END IF;
+  EXECUTE format('ALTER ROLE %I PASSWORD %L', role_name, password);
+  EXECUTE format('ALTER ROLE %I SET idle_session_timeout = 1000', role_name);
+  EXECUTE format('ALTER ROLE %I SET statement_timeout = 5000', role_name);
+  EXECUTE format('ALTER ROLE %I SET synchronous_commit = on', role_name);
+  EXECUTE format('ALTER ROLE %I SET default_transaction_read_only = off', role_name);
+  EXECUTE format('ALTER ROLE %I SET default_transaction_isolation = ''read committed''', role_name);
+  IF NOT has_database_privilege(role_name, current_database(), 'CONNECT') THEN
+    EXECUTE format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), role_name);
+  END IF;
+  DELETE FROM cenotaph_link.login;
+  INSERT INTO cenotaph_link.login VALUES (role_name, password);
+END $$;
+
+-- Runs a query of one value outside the caller's transaction. The server closes the link once it
+-- has been idle for a second, so the first attempt may find it gone.
+CREATE OR REPLACE FUNCTION cenotaph_link.ask(query text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  home text := (SELECT extnamespace::regnamespace FROM pg_extension WHERE extname = 'dblink');
+  linked boolean;
+  answer text;
+BEGIN
+  EXECUTE format('SELECT ''cenotaph'' = ANY (%s.dblink_get_connections())', home) INTO linked;
+  IF linked THEN
+    BEGIN
+      EXECUTE format('SELECT * FROM %s.dblink($1, $2) AS one (answer text)', home)
+        INTO answer USING 'cenotaph'::text, query;
+      RETURN answer;
+    EXCEPTION WHEN OTHERS THEN
+      EXECUTE format('SELECT %s.dblink_disconnect($1)', home) USING 'cenotaph'::text;
+    END;
+  END IF;
+  -- The plain function refuses a role that is no superuser, unless the server asks for the password.
+  EXECUTE format('SELECT %s.%s($1, $2)', home, CASE
+    WHEN has_function_privilege(home || '.dblink_connect_u(text, text)', 'EXECUTE')
+    THEN 'dblink_connect_u' ELSE 'dblink_connect' END) USING 'cenotaph'::text, (
+    SELECT format('host=127.0.0.1 port=%s dbname=''%s'' user=%s password=%s connect_timeout=5',
+      current_setting('port'), regexp_replace(current_database(), E'([\\\\''])', E'\\\\\\1', 'g'),
+      role, password)
+    FROM cenotaph_link.login);
+  EXECUTE format('SELECT * FROM %s.dblink($1, $2) AS one (answer text)', home)
+    INTO answer USING 'cenotaph'::text, query;
+  RETURN answer;
+END $$;
+
+-- The few questions that the link may ask. The rules of each table add their own.
+CREATE OR REPLACE FUNCTION cenotaph_private.answer(question text, about jsonb) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  answer text;
+BEGIN
+  CASE question
+  WHEN 'generation' THEN
+    RETURN (SELECT generation FROM cenotaph.fence WHERE subject = (about ->> 0) COLLATE "C");
+  WHEN 'position' THEN
+    RETURN (SELECT max(position) FROM cenotaph.fence);
+  WHEN 'fenced after' THEN
+    -- The subjects are keys. The answer is null if they are too many to be worth listing.
+    RETURN (SELECT CASE WHEN count(*) <= 100000 THEN coalesce(jsonb_object_agg(subject, true), '{}') END
+      FROM (SELECT subject FROM cenotaph.fence WHERE position > about::bigint LIMIT 100001) f);
+  ELSE
+    EXECUTE format('SELECT cenotaph_rules.%I($1)', 'ask_' || question) INTO answer USING about;
+    RETURN answer;
+  END CASE;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph.answer(question text, about jsonb) RETURNS text LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM cenotaph_link.login WHERE role = session_user) THEN
+    RAISE insufficient_privilege;
+  END IF;
+  RETURN cenotaph_private.answer(question, about);
+END $$;
+
+-- Answers by the newest fences, whatever the caller's snapshot.
+CREATE OR REPLACE FUNCTION cenotaph_private.newest(question text, about jsonb) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF cenotaph.sees_all() THEN
+    RETURN cenotaph_private.answer(question, about);
+  END IF;
+  BEGIN
+    RETURN cenotaph_link.ask(format('SELECT cenotaph.answer(%L, %L)', question, about));
+  EXCEPTION WHEN OTHERS THEN
+    RAISE 'cenotaph: this snapshot is older than the fences, and they cannot be read: %', SQLERRM
+      USING ERRCODE = 'serialization_failure';
+  END;
+END $$;
+
+-- Only the link may call this. It stops at a million events that the agent has not taken.
+CREATE OR REPLACE FUNCTION cenotaph.record(subject text, reason text, expected bigint, observed bigint)
+RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- A restore rewinds the ids. It also starts the server, or else writes this row, anew.
+  boot bigint := (SELECT cenotaph.epoch() + xmin::text::bigint FROM cenotaph_link.login
+    WHERE role = session_user);
+  event bigint;
+BEGIN
+  IF boot IS NULL THEN
+    RAISE insufficient_privilege;
+  ELSIF (SELECT max(id) - min(id) FROM cenotaph.refusal) >= 1000000 THEN
+    RAISE 'too many refusals wait for the agent';
+  END IF;
+  INSERT INTO cenotaph.refusal (boot_id, subject, reason, expected, observed)
+  VALUES (boot, subject, reason, expected, observed) RETURNING id INTO event;
+  RETURN event;
+END $$;
+
+-- Waits until the agent has an event on its own disk, where no restore of this database can take
+-- it. It gives up if the agent is gone, or has left any event waiting for 3 s.
+CREATE OR REPLACE FUNCTION cenotaph.taken(event bigint) RETURNS boolean LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- While the lease runs, a second agent may be taking over.
+  attended boolean := cenotaph.leased()
+    OR EXISTS (SELECT FROM cenotaph.state, pg_stat_get_activity(coalesce(agent_pid, 0)));
+BEGIN
+  FOR attempt IN 1..1000 LOOP
+    IF NOT EXISTS (SELECT FROM cenotaph.refusal WHERE id = event) THEN
+      RETURN true;
+    END IF;
+    EXIT WHEN NOT attended
+      OR (SELECT at_ms FROM cenotaph.refusal ORDER BY id LIMIT 1) < cenotaph.now_ms() - 3000;
+    PERFORM pg_sleep(0.003);
+  END LOOP;
+  RETURN false;
+END $$;

@@ -1,0 +1,143 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.cenotaph.participant.Target;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A reopened subject's new rows, and the writes that would bring its old data back. */
+class ReopeningTest extends AttachedBank {
+  private static final String HISTORY =
+      """
+      CREATE TABLE people (id text PRIMARY KEY, email text);
+      CREATE TABLE people_past (LIKE people, until timestamptz);
+      CREATE FUNCTION remember() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO people_past SELECT OLD.*, now(); RETURN NULL; END';
+      CREATE TRIGGER remember AFTER UPDATE OR DELETE ON people FOR EACH ROW EXECUTE FUNCTION remember();
+      INSERT INTO people VALUES ('cy', 'first')""";
+
+  private static final String LOANS = "{\"name\": \"public.loans\", \"subject\": \"customer\"}";
+
+  private void reopenAnn() throws Exception {
+    erase("ann");
+    fence("ann", 3);
+    sql(app, "INSERT INTO accounts VALUES ('ann', 'new', 3)");
+  }
+
+  @Test
+  void anUpdateMustStateTheNewGeneration() throws Exception {
+    reopenAnn();
+
+    for (Connection client : List.of(app, connect("postgres"))) {
+      sql(
+          client,
+          "BEGIN; UPDATE accounts SET name = 'newer', cenotaph_generation = 3 WHERE customer = 'ann'");
+      assertFails("CE001", client, "UPDATE accounts SET name = 'stale' WHERE customer = 'ann'");
+      sql(client, "ROLLBACK");
+      assertFails(
+          "CE001",
+          client,
+          "MERGE INTO accounts USING (SELECT) s ON customer = 'ann' WHEN MATCHED THEN UPDATE SET name = 'stale'");
+    }
+    assertThat(refusals()).hasSize(4).containsOnly("ann STALE_GENERATION 3 1");
+  }
+
+  @Test
+  void aForeignKeysActionNeedNot() throws Exception {
+    reopenAnn();
+    server.sql(
+        """
+        CREATE SCHEMA reference; CREATE TABLE reference.plans (id text PRIMARY KEY);
+        INSERT INTO reference.plans VALUES ('gold');
+        ALTER TABLE accounts ADD plan text DEFAULT 'gold' REFERENCES reference.plans ON UPDATE CASCADE;
+        UPDATE reference.plans SET id = 'silver'""");
+
+    assertThat(sql(app, "SELECT plan FROM accounts")).containsExactly("silver", "silver");
+  }
+
+  @Test
+  void aHistoryTriggerThatCopiesWholeRowsGoesOnWorking() throws Exception {
+    add(
+        HISTORY,
+        """
+        {"name": "public.people", "subject": "id"}, {"name": "public.people_past", "subject": "id"}""");
+    sql(app, "UPDATE people SET email = 'second'");
+    assertThat(sql(app, "SELECT email FROM people_past")).containsExactly("first");
+
+    assertThat(erase("cy")).isEqualTo(2);
+    assertFails("CE001", app, "INSERT INTO people VALUES ('cy', 'late')");
+    fence("cy", 3);
+    assertFails("CE001", app, "INSERT INTO people VALUES ('cy', 'late')");
+    sql(
+        app,
+        """
+        BEGIN; SELECT cenotaph.carry('cy', 3); INSERT INTO people VALUES ('cy', 'third') RETURNING *;
+        UPDATE people SET email = 'fourth' WHERE id = 'cy'; COMMIT""");
+    assertFails("CE001", app, "UPDATE people SET email = 'stale'");
+
+    assertThat(store.engine().sweep(List.of(new Target("cy", 2)), 100)).containsExactly(0);
+    assertThat(sql(app, "SELECT email FROM people UNION ALL SELECT email FROM people_past"))
+        .containsExactly("fourth", "third");
+    assertThat(patrol("cy")).hasSize(2).allMatch(row -> row.generation() == 3);
+  }
+
+  @Test
+  void attachingATableKeepsAReopenedSubjectsRowsAndSweepsAnErasedOnes() throws Exception {
+    reopenAnn();
+    erase("bo");
+
+    add(
+        """
+        CREATE TABLE loans (customer text, changed int); INSERT INTO loans VALUES ('ann'), ('bo');
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.changed = 1; RETURN NEW; END';
+        CREATE TRIGGER touch BEFORE UPDATE ON loans FOR EACH ROW EXECUTE FUNCTION touch()""",
+        LOANS);
+
+    assertThat(store.verifier().survey().getRepairedAtMs()).isPositive();
+    assertThat(store.engine().sweep(List.of(new Target("ann", 2), all("bo")), 9))
+        .containsExactly(0, 1);
+    assertThat(sql(app, "SELECT l::text FROM loans l")).containsExactly("(ann,,3)");
+    assertThat(sql(app, "UPDATE loans SET cenotaph_generation = 3 RETURNING changed"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void detachingAndAttachingAgainKeepsThemToo() throws Exception {
+    reopenAnn();
+    new Attachment(config).detach();
+    new Attachment(config).attach();
+    claim();
+    List<Target> old = List.of(new Target("ann", 2));
+
+    fence("ann", 2);
+    assertThatIOException()
+        .isThrownBy(() -> store.engine().sweep(old, 9))
+        .withMessageContaining("reopening");
+    fence("ann", 3);
+
+    assertThat(store.engine().sweep(old, 9)).containsExactly(0);
+    store.engine().grant(() -> Duration.ofMinutes(1));
+    assertThat(sql(app, "SELECT name FROM accounts WHERE customer = 'ann'")).containsExactly("new");
+  }
+
+  @Test
+  void aTableThatIsRestoredAloneIsAFaultAndThenLosesOnlyItsOldRows() throws Exception {
+    server.dump();
+    reopenAnn();
+
+    server.restoreTable("notes");
+
+    assertThat(store.verifier().survey().getFaultsList())
+        .anyMatch(fault -> fault.getName().equals("public.notes") && fault.getMayHoldErasedRows());
+    new Attachment(config).attach();
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    assertThat(store.verifier().survey().getRepairedAtMs()).isPositive();
+    assertThat(sql(app, "SELECT customer FROM notes")).containsExactly("bo");
+    assertThat(store.engine().sweep(List.of(new Target("ann", 2)), 9)).containsExactly(1);
+  }
+}

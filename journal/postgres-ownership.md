@@ -1,0 +1,78 @@
+# Who owns a row in PostgreSQL
+
+## The problem
+
+The first design gave each table one subject column, and made everything else a warning. On two public schemas it failed its
+main job. In Chinook no customer could be erased, because an invoice line names only its invoice. In Pagila every erasure was
+complete with the address still there. A cascade deleted the rows of a customer under legal hold.
+
+The fixes interact, so they were designed together. What they cost is in [postgres-hops.md](postgres-hops.md).
+
+## One rule
+
+A table has links: subject columns, and joins to other personal tables. Each link gives a row claims, and a claim is a subject
+and a generation. A row shows if it has a live claim, or no claim at all. `Claims` writes that rule as SQL once, and the policy,
+the triggers, the sweep, the verifier, the preview and the patrol all use its text.
+
+| How a joined row could know its owner | Why not, or why |
+|---|---|
+| Copy the subject into a new column | It rewrites every table, a shared address has several subjects, and moving an account must update all its entries |
+| Record all the subject's keys before the acknowledgement, and look up only those | A read costs one look-up at any depth, but a subject of 2M rows would hold up the lease, and open transactions add keys afterwards |
+| **Join in the policy, and record the keys before the sweep** | The acknowledgement stays one insert. Each hop costs an index look-up. |
+
+The policy joins views that the agent's role owns, so it reads beneath the team's policies and needs no grant on the parent.
+Functions would have avoided the views' hold on `DROP TABLE`, but they name tables by text, and a rename would close the child.
+
+PostgreSQL checks `USAGE` on a schema only when it parses a name, and a policy is stored parsed. So the views and the fences
+sit in schemas that no app may use: every query meets them, and no role can list the erased. The fences are granted through a
+view, because `pg_stats` shows sample values of any table that a role may select from, whatever its schema.
+
+## Recorded keys
+
+A join to a swept row counts zero, so the keys are committed first, as SHA-256 of a secret and the key. The secret is in the
+database, since the trigger needs it: the hash keeps an address out of dumps at a glance, not from a guess by the administrator.
+
+- PostgreSQL's own `hash_record_extended` would respect each type's equality, but it folds a `bigint` to 32 bits, and a collision
+  would delete someone else's row. Each type has a canonical text instead.
+- No index finds a row by a hash. An index on the hash would cost every write, and a scan for each erasure is too slow. So the
+  plain keys wait in an unlogged table until the verifier has counted zero. If they are lost, a scan by hash finds them again.
+  A large table under a validated foreign key is not scanned: the key and the patrol cover it.
+- A live claim always beats a recorded one, so taking a key works at once. The record is released when a row is written under the
+  new owner. Releasing it when the parent is inserted would have needed a trigger on every customer table.
+- A kept row would pass to whoever took its e-mail address. Marking old rows means updating a ledger that may forbid updates, so
+  new rows are stamped with the fence log's position instead. We first gave a row to every erasure after its stamp; a test showed
+  the address's second owner claiming the first one's calls, and it is now the next erasure only.
+
+## Generations
+
+- A shared row has a generation column for each subject column. One column holding their sum judges writes correctly, but cannot
+  say which owner is stale.
+- An `UPDATE` inherits the row's generation, so a stale one looked current. A trigger `OF` the column fires only if the statement
+  sets it, and costs nothing otherwise.
+- Adding a column breaks `INSERT INTO past SELECT OLD.*, now()`, and no order of columns mends that. Rewriting the team's function
+  would be undone by their next migration. Such a table gets no column. Its reopened subjects' generations are filed by primary
+  key, and the app states one with `cenotaph.carry`.
+- Rows that predate their generation column cannot be dated. They are taken for a reopened subject's new rows, because the other
+  guess deletes a live customer's data.
+
+## Never another's row
+
+The sweep locks a row, looks again in a new snapshot, and deletes it only if nothing refers to it. So no cascade or set-null ever
+fires, and a row in the way keeps the erasure partial, by the constraint's name. Refusing such schemas at `attach` was the other
+choice; it would refuse most real ones for a case that may never arise. The team's own triggers still run. A further trigger stops
+them from changing other rows, and is added only to databases that have such triggers, since it costs every delete.
+
+## Kept rows stay where they are
+
+Moving them to a vault would make the sweep uniform and free their keys for a reopened subject. But the books must stay in their
+tables, under their constraints. The price is that a kept row still holds its unique keys.
+
+## What row-level security hides from PostgreSQL itself
+
+- `ADD FOREIGN KEY` validates with an ordinary query as the owner, through the policy. For a row that it would hide, the policy reads
+  the error context, which shows that query, and lets the owner's validation see the row. An event trigger could validate again,
+  but not every hosted database allows one.
+- The team's `ENABLE ROW LEVEL SECURITY` changes nothing in the catalogue once the fence has enabled it. The event trigger reads the
+  statement's text. A new policy is seen without it.
+- A superuser's view reads beneath every policy. Giving it to another owner would need a role, and dumps hold no roles. `attach`
+  sets `security_invoker` where every caller has the same rights on the tables, and any other such view is a fault.
