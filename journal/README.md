@@ -42,12 +42,14 @@ describes the product as it is.
 ## Built-in stores
 
 - [The write log](write-log.md)
+- [A torn tail, or damage](torn-or-damaged.md)
 - [Replicas, backups and retention](replicas-and-retention.md)
 - [Repair, and knowing a disk](repair-and-disk-identity.md)
 - [Job ids](job-ids.md)
 - [Flow control in a store's APIs](store-api.md)
 - [The key-value and queue engines on RocksDB](key-value-and-queue.md)
 - [The append log: an index that never changes, and a bitmap that does](append-log.md)
+- [Finding a key among two million rows](keys-of-large-subjects.md)
 - [Blobs: from a file each to packs](blobs.md)
 - [Search: rows in RocksDB, words in Lucene](search-index.md)
 - [A halt that never ended](halting.md)
