@@ -99,7 +99,7 @@ class StoreControlsTest {
       JsonNode notes = cluster.awaitComplete(id).at("/stores/notes");
       assertThat(notes.get("retired").asBoolean()).isTrue();
       assertThat(notes.get("verified_at").isNull()).isTrue();
-      assertThat(cli(dir, 0, "erase", "cy", "--yes", "--wait"))
+      assertThat(cli(dir, 0, "erase", "di", "--yes", "--wait"))
           .contains("NOT checked, because retired: notes");
       assertThat(cli(dir, 2, "store", "add", "notes", "--kind", "blob")).contains("was retired");
 
@@ -110,9 +110,12 @@ class StoreControlsTest {
           .expect(200);
       cli(dir, 0, "down");
       assertThat(cli(dir, 0, "up")).contains("legacy is retired");
-      assertThat(cluster.awaitComplete(cluster.erase("cy")).get("stores").fieldNames())
-          .toIterable()
+      JsonNode afterwards = cluster.awaitComplete(cluster.erase("cy"));
+      assertThat(afterwards.get("stores").properties())
+          .filteredOn(store -> store.getValue().hasNonNull("verified_at"))
+          .extracting(Map.Entry::getKey)
           .containsExactly("copy", "ledger", "second");
+      assertThat(afterwards.get("unconfirmed_stores")).hasToString("[\"notes\",\"legacy\"]");
     }
   }
 
