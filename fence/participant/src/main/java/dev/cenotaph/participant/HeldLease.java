@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class HeldLease {
   private long earlierLeaseNanos;
   private long earlierLeasesEndAt;
   private @Nullable LongSupplier installed;
+  private Supplier<String> lineage = () -> "";
 
   HeldLease(Loop loop, @Nullable Lease terms) {
     this.loop = loop;
@@ -50,6 +52,14 @@ final class HeldLease {
    */
   void handOn(LongSupplier installed) {
     this.installed = installed;
+  }
+
+  /**
+   * Names the data that an engine keeps the lease in. An acknowledgement then need not wait out the
+   * lease of a dead predecessor on the same data.
+   */
+  void keptIn(Supplier<String> lineage) {
+    this.lineage = lineage;
   }
 
   /** When the lease ends, on the loop's clock. */
@@ -75,6 +85,7 @@ final class HeldLease {
             .setLengthMs(lengthMs())
             .setUninstalled(installed == null ? 0 : request.getPosition() - installed.getAsLong())
             .setEarlierMayHold(passed == 0 || loop.nanos() - earlierLeasesEndAt < 0)
+            .setLineage(installed == null ? "" : lineage.get())
             .setStarting(terms != null && passed == 0));
   }
 

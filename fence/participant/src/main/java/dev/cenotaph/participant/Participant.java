@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,9 +77,18 @@ public final class Participant {
     parts = life.parts;
   }
 
-  /** Makes a standby its node's next incarnation. Call it once. */
-  public void takeOver() {
-    parts.loop.execute(life::takeOver);
+  /**
+   * Makes a standby its node's next incarnation. Call it once.
+   *
+   * @param lineage gives, once earlier writers are shut out, a name for a mirrored engine's data
+   *     that changes with any restart, restore or failover; or else the empty string
+   */
+  public void takeOver(Supplier<String> lineage) {
+    parts.loop.execute(
+        () -> {
+          parts.lease.keptIn(lineage);
+          life.takeOver();
+        });
   }
 
   /** Completes once earlier writers are shut out, and fails if the first attempt at that does. */

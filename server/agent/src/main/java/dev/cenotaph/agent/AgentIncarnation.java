@@ -64,7 +64,7 @@ final class AgentIncarnation implements Closeable {
   /** Returns once earlier writers are shut out, and the store may be used. */
   void takeCharge() throws IOException, InterruptedException {
     if (standby) {
-      participant.takeOver();
+      participant.takeOver(() -> store.lineage().orElse(""));
     }
     try {
       participant.ownsStore().get();

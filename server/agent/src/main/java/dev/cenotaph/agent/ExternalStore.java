@@ -54,9 +54,10 @@ public interface ExternalStore extends Closeable {
   RowPage list(String subject, String cursor, int limit) throws IOException;
 
   /**
-   * Lets an export go on through a takeover. Give a text that stays the same only while cursors
-   * stay valid, so never across a restart, restore or failover. With none, a cursor lasts for one
-   * incarnation. It is asked for after earlier writers are shut out, and must not block.
+   * A short name for this copy of the data: the same for both agents, and never the same after a
+   * restart, restore or failover. With one, an export goes on through a takeover, and erasures do
+   * not wait out the earlier agent's lease. It is asked for after earlier writers are shut out, and
+   * must not block or change from then on.
    */
   default Optional<String> lineage() {
     return Optional.empty();

@@ -33,6 +33,17 @@ final class Leases {
   /** Answers that showed the log at {@code position} may be trusted until {@code endsAt}. */
   private record Grant(long position, long endsAt) {}
 
+  /** An incarnation, or all those of a node that keep their lease in one copy of its data. */
+  private record HolderName(Incarnation from, String lineage) {
+    static HolderName of(BarrierRequest request) {
+      String lineage = request.getLease().getLineage();
+      Incarnation from = request.getFrom();
+      return new HolderName(
+          lineage.isEmpty() ? from : Incarnation.newBuilder().setNode(from.getNode()).build(),
+          lineage);
+    }
+  }
+
   private static final class Holder {
     long reported;
 
@@ -51,7 +62,7 @@ final class Leases {
 
   private final Loop loop;
   private final long startedAt;
-  private final Map<Incarnation, Holder> holders = new HashMap<>();
+  private final Map<HolderName, Holder> holders = new HashMap<>();
   private final Deque<Applied> unvouched = new ArrayDeque<>();
 
   /** Since this node started: the position that each store node has in all its processes. */
@@ -92,7 +103,7 @@ final class Leases {
     }
     synchronized (this) {
       long position = replica.read(View::position).orElse(0L);
-      Holder holder = holders.computeIfAbsent(request.getFrom(), first -> new Holder());
+      Holder holder = holders.computeIfAbsent(HolderName.of(request), first -> new Holder());
       boolean news = reported > holder.reported;
       holder.reported = Math.max(holder.reported, reported);
       holder.forgetEnded(loop.nanos());

@@ -60,7 +60,7 @@ public final class AgentHost extends Host {
     if (standingBy()) {
       standingBy = false;
       world.note("takeover", name());
-      participant.takeOver();
+      participant.takeOver(() -> "");
     }
   }
 

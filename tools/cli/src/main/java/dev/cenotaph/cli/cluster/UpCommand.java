@@ -108,8 +108,10 @@ public final class UpCommand extends ClusterCommand {
         .filter(layout::isAgent)
         .map(
             node ->
-                "%nErasures wait for %s. Start its agent with %s"
-                    .formatted(node, layout.folder(node).config()))
+                layout.spec(node).standby()
+                    ? "%nStart its second agent with %s".formatted(layout.folder(node).config())
+                    : "%nErasures wait for %s. Start its agent with %s"
+                        .formatted(node, layout.folder(node).config()))
         .collect(Collectors.joining());
   }
 
