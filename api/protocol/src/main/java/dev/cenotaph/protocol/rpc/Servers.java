@@ -62,6 +62,7 @@ public final class Servers {
               CheckedRequests.of(service.bindService()),
               new StatusErrors(),
               new CallCosts(capacity),
+              new NodeRights(config.cluster()),
               new Callers(grants)));
     }
     RpcServer server = new RpcServer(builder.build(), sockets);

@@ -52,6 +52,7 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
 
   @Override
   public void getSubject(SubjectRequest request, StreamObserver<SubjectState> reply) {
+    Callers.require(Role.OPERATOR, Role.AUDITOR, Role.WRITER);
     Replies.send(authority.subject(request.getSubject()), reply);
   }
 

@@ -64,6 +64,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   @Override
   public void record(RefusalBatch batch, StreamObserver<RecordReply> reply) {
     requireSelf(Callers.require(Role.NODE), batch.getNode());
+    requireOwnStore(batch.getNode(), batch.getStore());
     Replies.send(recorder.apply(batch).thenApply(done -> RecordReply.getDefaultInstance()), reply);
   }
 
@@ -71,6 +72,15 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
     if (shards == 0) {
       throw Status.FAILED_PRECONDITION
           .withDescription("The node does not say how many shards its store has; upgrade it")
+          .asRuntimeException();
+    }
+  }
+
+  /** A node's name is its store's, a hyphen and a number. */
+  static void requireOwnStore(String node, String store) {
+    if (!node.replaceFirst("-[0-9]+$", "").equals(store)) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Node " + node + " may speak only for its own store")
           .asRuntimeException();
     }
   }

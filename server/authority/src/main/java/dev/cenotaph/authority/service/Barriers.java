@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Standing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -97,6 +98,11 @@ public final class Barriers {
   }
 
   private static BarrierReply reply(View view, BarrierRequest request) {
+    Standing standing = view.standing(request.getFrom());
+    if (standing == Standing.UNREGISTERED) {
+      // A retired store has no need to know who is erased.
+      return BarrierReply.newBuilder().setRound(request.getRound()).setStanding(standing).build();
+    }
     long after = request.getPosition();
     List<Fence> fences =
         view.fences(after, Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences())));
@@ -107,7 +113,7 @@ public final class Barriers {
     }
     return reply
         .setRound(request.getRound())
-        .setStanding(view.standing(request.getFrom()))
+        .setStanding(standing)
         .setRoster(view.roster())
         .setApplied(view.position())
         .addAllFences(fences)

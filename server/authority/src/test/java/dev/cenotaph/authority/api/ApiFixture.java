@@ -68,7 +68,7 @@ final class ApiFixture implements AutoCloseable {
     List<NodeSpec> nodes = new ArrayList<>(List.of(spec("authority-0", null, 0)));
     for (String store : STORES) {
       stores.put(store, new ScriptedStore());
-      Node node = node(List.of(spec(store + "-0", store, 0)));
+      Node node = node(List.of(spec(store + "-0", store, 0), nodes.get(0)));
       Server server = Servers.start(node.config(), node.grants(), List.of(stores.get(store)));
       storeServers.put(store, server);
       parts.add(server::shutdownNow);
@@ -162,7 +162,9 @@ final class ApiFixture implements AutoCloseable {
         Lists.transform(STORES, name -> new StoreSpec(name, StoreKind.BLOB, 1, null));
     List<Grant> grants =
         Arrays.stream(Role.values())
-            .map(role -> Grant.of("the-" + role, role, role.name()))
+            .map(
+                role ->
+                    Grant.of(role == Role.NODE ? "authority-0" : "the-" + role, role, role.name()))
             .toList();
     ClusterMap cluster = new ClusterMap("test", specs, nodes);
     String name = nodes.get(0).name();

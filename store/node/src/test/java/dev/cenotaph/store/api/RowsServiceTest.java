@@ -179,7 +179,7 @@ class RowsServiceTest {
     start(StoreKind.KEY_VALUE);
     var peer = RowsGrpc.newBlockingV2Stub(node.channel(Role.NODE));
     var auditor = RowsGrpc.newBlockingV2Stub(node.channel(Role.AUDITOR));
-    assertThat(peer.list(ANNS_ROWS).getRowsList()).isEmpty();
+    assertFails(Status.PERMISSION_DENIED, () -> peer.list(ANNS_ROWS));
     assertThat(auditor.count(CountRequest.newBuilder().setSubject("ann").build()).getRows())
         .isZero();
     var many = CountEachRequest.newBuilder().addAllSubjects(Collections.nCopies(1000, "ann"));

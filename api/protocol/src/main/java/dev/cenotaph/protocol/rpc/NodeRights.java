@@ -1,0 +1,66 @@
+package dev.cenotaph.protocol.rpc;
+
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps a node's token to the calls that its job needs. A store's team holds its nodes' tokens, so
+ * they must open nothing of any other store's. A call that is not listed here is closed to nodes.
+ */
+final class NodeRights implements ServerInterceptor {
+  /** Services, or single calls. The authority reads rows only for previews and audited exports. */
+  private static final Set<String> FOR_THE_AUTHORITY =
+      Set.of(
+          "cenotaph.authority.peer.Peer",
+          "cenotaph.authority.recovery.Survivor",
+          "cenotaph.replication.Members",
+          "cenotaph.v1.FenceCopy",
+          "cenotaph.v1.Rows/Count",
+          "cenotaph.v1.Rows/CountEach",
+          "cenotaph.v1.Rows/Get",
+          "cenotaph.v1.Rows/List",
+          "cenotaph.v1.Tokens");
+
+  /** Each of these also checks that the node speaks for itself, or follows its own primary. */
+  private static final Set<String> FOR_STORES =
+      Set.of(
+          "cenotaph.store.v1.Replication",
+          "cenotaph.v1.Participation",
+          "cenotaph.v1.Tokens",
+          "cenotaph.v1.Witness");
+
+  private final Set<String> authority;
+
+  NodeRights(ClusterMap cluster) {
+    authority = cluster.authority().stream().map(NodeSpec::name).collect(Collectors.toSet());
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Grant caller = Callers.require(Role.values());
+    if (caller.role() == Role.NODE && !allows(caller.name(), call.getMethodDescriptor())) {
+      call.close(
+          Status.PERMISSION_DENIED.withDescription(
+              "This call is no part of the job of " + caller.name()),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return next.startCall(call, headers);
+  }
+
+  private boolean allows(String node, MethodDescriptor<?, ?> method) {
+    Set<String> open = authority.contains(node) ? FOR_THE_AUTHORITY : FOR_STORES;
+    return open.contains(method.getServiceName()) || open.contains(method.getFullMethodName());
+  }
+}
