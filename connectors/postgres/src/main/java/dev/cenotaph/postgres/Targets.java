@@ -74,7 +74,7 @@ record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, 
       subjects(),
       list.stream().mapToLong(Target::throughGeneration).toArray(),
       list.stream().mapToLong(room).toArray(),
-      texts(places::apply),
+      texts(places),
       texts(target -> asInteger(target.subject())),
       texts(target -> NUMBER.matcher(target.subject()).matches() ? target.subject() : null),
       texts(target -> UUID.matcher(target.subject()).matches() ? target.subject() : null)
