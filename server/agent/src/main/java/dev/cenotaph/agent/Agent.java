@@ -119,7 +119,7 @@ public final class Agent {
               node,
               agent::serving,
               routes -> {
-                new AgentRoutes(reads, () -> agent.standingBy).addTo(routes);
+                new AgentRoutes(reads, () -> agent.standingBy, agent::serving).addTo(routes);
                 front.addTo(routes, () -> agent.current().access());
               });
       closer.register(http::close);

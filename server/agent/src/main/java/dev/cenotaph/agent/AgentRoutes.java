@@ -1,12 +1,17 @@
 package dev.cenotaph.agent;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Throwables;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -16,8 +21,10 @@ import java.util.function.Supplier;
 final class AgentRoutes {
   private final GatedReads reads;
   private final BooleanSupplier standingBy;
+  private final BooleanSupplier serving;
 
-  AgentRoutes(GatedReads reads, BooleanSupplier standingBy) {
+  AgentRoutes(GatedReads reads, BooleanSupplier standingBy, BooleanSupplier serving) {
+    this.serving = serving;
     this.standingBy = standingBy;
     this.reads = reads;
   }
@@ -34,7 +41,19 @@ final class AgentRoutes {
   }
 
   private Object status() {
-    return standingBy.getAsBoolean() ? Map.of("not_serving", "standing by") : reads.status();
+    if (standingBy.getAsBoolean()) {
+      return Map.of("not_serving", "standing by");
+    }
+    Participant.Status status = reads.status();
+    ObjectNode body = Json.MAPPER.valueToTree(status);
+    if (!serving.getAsBoolean()) {
+      body.put(
+          "not_serving",
+          status.condition() == Condition.SERVING
+              ? "It cannot reach the authority, or cannot renew the store's lease"
+              : "It is " + status.condition().name().toLowerCase(Locale.ROOT));
+    }
+    return body;
   }
 
   private static void answer(Context context, Supplier<Object> body) {
