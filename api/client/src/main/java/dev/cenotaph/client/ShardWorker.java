@@ -2,6 +2,7 @@ package dev.cenotaph.client;
 
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Row;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -156,7 +157,9 @@ final class ShardWorker {
         .ack(shard, ids)
         .whenComplete(
             (done, failure) -> {
-              if (failure != null) {
+              // A shard may not know the ids from before a repair. It hands those jobs out again.
+              if (failure != null
+                  && Status.fromThrowable(failure).getCode() != Status.Code.NOT_FOUND) {
                 recover(failure, () -> ack(ids));
                 return;
               }

@@ -73,9 +73,5 @@ public interface Store {
    */
   CompletableFuture<RepairReport> acceptLoss(RepairOptions options);
 
-  default CompletableFuture<Void> acceptLoss() {
-    return acceptLoss(RepairOptions.NONE).thenAccept(report -> {});
-  }
-
   StoreStatus status();
 }

@@ -5,6 +5,7 @@ import static dev.cenotaph.protocol.config.Role.OPERATOR;
 import static dev.cenotaph.protocol.config.Role.WRITER;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Page;
@@ -14,7 +15,10 @@ import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.NodeAction.Kind;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.actions.ActionAudit;
 import io.javalin.http.ContentType;
@@ -31,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. A node's token reads only over gRPC, where its certificate is checked too. */
 final class StoreRoutes {
+  private static final int MAX_OPTIONS_BYTES = 16 << 10;
   private static final String SUBJECT = "/v1/subjects/{subject}";
   private static final String ROW = SUBJECT + "/rows/{key}";
 
@@ -156,17 +161,33 @@ final class StoreRoutes {
   private void ack(Context call) {
     long id = number("A job's id", call.pathParam("id"));
     AsyncReply.answer(
-        call, requests.ack(List.of(id)), done -> Bodies.write(call, Map.of("id", "" + id)));
+        call,
+        requests.ack(List.of(id)),
+        unknown -> {
+          if (!unknown.isEmpty()) {
+            throw new Problem(
+                404,
+                "This shard never handed out a job with this id, so nothing was acknowledged."
+                    + " Send the id that take gave, to the shard that gave it");
+          }
+          Bodies.write(call, Map.of("id", "" + id));
+        });
   }
 
-  private void acceptLoss(Context call) {
+  private void acceptLoss(Context call) throws IOException {
+    byte[] body = Bodies.bytes(call, MAX_OPTIONS_BYTES);
+    RepairOptions options =
+        body.length == 0 ? RepairOptions.NONE : Json.parse(body, RepairOptions.class);
     AsyncReply.answer(
         call,
-        store.acceptLoss().exceptionally(StoreRoutes::conflictIfNotWaiting),
-        done -> Bodies.write(call, store.status()));
+        store.acceptLoss(options).exceptionally(StoreRoutes::conflictIfRefused),
+        report -> {
+          ObjectNode answer = Json.MAPPER.valueToTree(store.status());
+          Bodies.write(call, answer.putPOJO("repair", report));
+        });
   }
 
-  private static Void conflictIfNotWaiting(Throwable failure) {
+  private static RepairReport conflictIfRefused(Throwable failure) {
     Throwable cause = Failure.unwrap(failure);
     throw cause instanceof IllegalStateException
         ? new Problem(409, cause.getMessage())

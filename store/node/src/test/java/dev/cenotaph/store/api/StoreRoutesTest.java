@@ -189,6 +189,7 @@ class StoreRoutesTest {
         List.of("{\"max\": 0}", "{\"visibility_s\": -1}", "{\"wait_s\": 1e30}", "[")) {
       assertThat(take(bad).statusCode()).as(bad).isEqualTo(400);
     }
+    assertThat(call("POST", "/v1/jobs/999/ack", WRITER).statusCode()).isEqualTo(404);
     assertThat(call("POST", "/v1/jobs/x/ack", WRITER).statusCode()).isEqualTo(400);
   }
 

@@ -1,30 +1,95 @@
 package dev.cenotaph.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.store.RepairOptions;
+import dev.cenotaph.store.RepairReport;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "accept-loss",
     description = {
-      "Let a store node serve again although its log is gone.",
-      "Writes that only the log held are lost for good. Erased subjects stay erased. The node must be running."
+      "Repair a primary whose log is gone, from the replica, backup or data folder that goes furthest.",
+      "Writes that no surviving copy holds are lost for good. Erased subjects stay erased. The node and its replicas must be running.",
+      "On a replica that holds rows which its primary lacks: back those up, and follow the primary again."
     },
-    footer = "  cenotaph accept-loss ledger-0 --dir run")
+    footer = {
+      "  cenotaph accept-loss ledger-0 --dir run",
+      "  cenotaph accept-loss ledger-0 --without ledger-replica-0 --dir run"
+    })
 public final class AcceptLossCommand extends NodeCommand {
   @Mixin Consent consent = new Consent();
+
+  @Option(
+      names = "--without",
+      paramLabel = "NODE",
+      description =
+          "Do not wait for this replica. If it returns with more, it keeps its rows and does not follow.")
+  List<String> without = new ArrayList<>();
+
+  @Option(
+      names = "--from",
+      paramLabel = "NODE",
+      description = "Keep this node's copy, even if another goes further.")
+  @Nullable String from;
 
   @Override
   protected void run() throws IOException {
     HttpApi api = httpApi();
     if (!consent.given()) {
       remarks().println(node + ": " + api.storeStatus(node).path("not_serving").asText("serving"));
-      confirm("Give up the writes that its log held? This cannot be undone.");
+      confirm(
+          clusterFile().map().store(requireNonNull(api.storeNode(node).store())).primary() == null
+              ? "Give up the writes that no surviving copy holds? This cannot be undone."
+              : "Replace its rows with its primary's?");
     }
-    api.acceptLoss(node);
-    print(Map.of("node", node), node + " has accepted the loss of its log.");
+    JsonNode repair = api.acceptLoss(node, new RepairOptions(from, without)).path("repair");
+    RepairReport report = Json.MAPPER.treeToValue(repair, RepairReport.class);
+    print(Map.of("node", node, "repair", repair), String.join("\n", describe(report)));
+  }
+
+  private List<String> describe(RepairReport report) {
+    List<String> lines = new ArrayList<>();
+    RepairReport.Copy kept = report.kept();
+    if (kept == null) {
+      lines.add(node + " is taking its primary's rows, and will then follow it again.");
+    } else {
+      lines.add(node + " has accepted the loss of its log.");
+      lines.add(
+          kept.offset() == 0
+              ? "No copy held a write, so it starts empty."
+              : "Kept " + describe(kept));
+      report.others().forEach(other -> lines.add("Also found " + describe(other)));
+      lines.add(
+          report.recordedOffset() > kept.offset()
+              ? "The log had reached offset %d at least. The writes after offset %d are lost."
+                  .formatted(report.recordedOffset(), kept.offset())
+              : "No write that the authority knew of is lost. The log's last moments may be.");
+    }
+    for (String absent : report.absent()) {
+      lines.add(absent + " did not answer. If it returns with more, it keeps its rows.");
+    }
+    if (report.setAside() != null) {
+      lines.add("Its former rows are in the backup " + report.setAside() + ", while that is kept.");
+    }
+    return lines;
+  }
+
+  private static String describe(RepairReport.Copy copy) {
+    String what =
+        copy.backup() == null ? "the data of " + copy.node() : "the backup " + copy.backup();
+    return what
+        + (copy.offset() == 0 ? ", which is empty." : ", through offset " + copy.offset() + ".");
   }
 }

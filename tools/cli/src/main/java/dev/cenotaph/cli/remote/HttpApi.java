@@ -181,8 +181,9 @@ public final class HttpApi {
     return json(send(storeNode(node), "POST", "/v1/scrub", NO_TIMEOUT));
   }
 
-  public void acceptLoss(String node) throws IOException {
-    send(storeNode(node), "POST", "/v1/accept-loss", NO_TIMEOUT).close();
+  public JsonNode acceptLoss(String node, Object options) throws IOException {
+    byte[] body = Json.MAPPER.writeValueAsBytes(options);
+    return json(send(storeNode(node), "POST", "/v1/accept-loss", NO_TIMEOUT, body));
   }
 
   /** The node, or an {@link IllegalArgumentException} if it is no store's. */
