@@ -24,8 +24,8 @@ The policy joins views that the agent's role owns, so it reads beneath the team'
 Functions would have avoided the views' hold on `DROP TABLE`, but they name tables by text, and a rename would close the child.
 
 PostgreSQL checks `USAGE` on a schema only when it parses a name, and a policy is stored parsed. So the views and the fences
-sit in schemas that no app may use: every query meets them, and no role can list the erased. The fences are granted through a
-view, because `pg_stats` shows sample values of any table that a role may select from, whatever its schema.
+sit in schemas that no app may use: every query meets them, and no role can list the erased. `pg_stats` would still show
+samples of the ids, whatever their schema, so the fences' table has row-level security with a policy that hides nothing.
 
 ## Recorded keys
 

@@ -14,8 +14,7 @@ import java.util.function.UnaryOperator;
  */
 final class Claims {
   /** Asked once for each statement. See judge.sql. */
-  static final String UNSEEN =
-      "(SELECT coalesce(cenotaph_private.none_unseen(), cenotaph_private.unseen()))";
+  static final String UNSEEN = "(SELECT cenotaph_private.unseen())";
 
   private final AtomicInteger aliases;
   private final UnaryOperator<String> counts;

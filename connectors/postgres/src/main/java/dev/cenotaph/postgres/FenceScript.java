@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The SQL that fences one table: its columns, its view, its policy and its triggers. */
@@ -114,13 +115,20 @@ final class FenceScript {
       Link.Direct link = table.directLinks().get(0);
       return start
           + """
-          USING (CASE WHEN %1$s THEN %2$s OR %4$s ELSE cenotaph_private.current(%3$s) OR %4$s END)
-          WITH CHECK (CASE WHEN %1$s AND %2$s THEN true ELSE cenotaph_private.admit(%3$s) END)"""
+          USING (CASE WHEN %1$s THEN %2$s ELSE cenotaph_private.current(%3$s, %4$s) END OR %5$s)
+          WITH CHECK (true);
+          CREATE POLICY cenotaph_insert ON %6$s AS RESTRICTIVE FOR INSERT
+          WITH CHECK (CASE WHEN %1$s AND coalesce(
+              (SELECT false FROM cenotaph_private.fence " f" WHERE " f".subject = %7$s), %4$s = 1)
+            THEN true ELSE cenotaph_private.admit(%3$s, %4$s) END)"""
               .formatted(
                   Claims.seen(link.subject(MEMBER)),
                   claims.current(link, MEMBER),
-                  link.column().in(MEMBER) + "::text, " + claims.generation(link, MEMBER),
-                  validating);
+                  link.column().in(MEMBER) + "::text",
+                  claims.generation(link, MEMBER),
+                  validating,
+                  MEMBER,
+                  link.subject(MEMBER));
     }
     return start
         + """
@@ -168,22 +176,32 @@ final class FenceScript {
               + run);
       triggers.put("zzz_cen_deleted", "AFTER DELETE ON " + MEMBER + " FOR EACH ROW" + run);
     }
-    triggers.put(
-        "zzz_cenotaph",
-        "BEFORE INSERT OR UPDATE ON %s FOR EACH ROW%s EXECUTE FUNCTION %s()"
-            .formatted(MEMBER, unlessThePolicyJudges(), table.object("judge")));
+    String judge = " EXECUTE FUNCTION " + table.object("judge") + "()";
+    if (table.simple()) {
+      String eachRow = " ON " + MEMBER + " FOR EACH ROW WHEN (" + escapesThePolicy();
+      triggers.put(
+          "zzz_cen_update", "BEFORE UPDATE" + eachRow + " OR " + changesClaim() + ")" + judge);
+      triggers.put("zzz_cenotaph", "BEFORE INSERT" + eachRow + ")" + judge);
+    } else {
+      triggers.put(
+          "zzz_cenotaph", "BEFORE INSERT OR UPDATE ON " + MEMBER + " FOR EACH ROW" + judge);
+    }
     return triggers;
   }
 
-  private String unlessThePolicyJudges() {
-    if (!table.simple()) {
-      return "";
-    }
-    return " WHEN (NOT row_security_active(%s::regclass) OR %s <> 1%s)"
-        .formatted(
-            MEMBER + MEMBER,
-            new Claims().generation(table.directLinks().get(0), "NEW"),
-            writtenByTriggers ? " OR pg_trigger_depth() > 0" : "");
+  /** A trigger's write may need its generation filled in, which no policy can do. */
+  private String escapesThePolicy() {
+    return "NOT row_security_active(%s::regclass)%s"
+        .formatted(MEMBER + MEMBER, writtenByTriggers ? " OR pg_trigger_depth() > 0" : "");
+  }
+
+  /** Any other update was judged when the policy showed its row. */
+  private String changesClaim() {
+    Link.Direct link = table.directLinks().get(0);
+    // The numbers 1 and 1.0 are equal, and are different subjects.
+    String cast = link.type().name().equals("numeric") ? "::text" : "";
+    return "NEW.%1$s%3$s IS DISTINCT FROM OLD.%1$s%3$s OR NEW.%2$s IS DISTINCT FROM 1 OR OLD.%2$s <> 1"
+        .formatted(link.column().sql(), Objects.requireNonNull(link.generation()).sql(), cast);
   }
 
   private String sweepTrigger() {

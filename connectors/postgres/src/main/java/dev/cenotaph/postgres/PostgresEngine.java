@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
   private static final String ADD_FENCES =
       """
-      MERGE INTO cenotaph.fence f USING (
+      MERGE INTO cenotaph_private.fence f USING (
         SELECT subject COLLATE "C", max(generation) AS generation, max(n) + ? AS position
         FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY given (subject, generation, n)
         GROUP BY 1) added ON f.subject = added.subject

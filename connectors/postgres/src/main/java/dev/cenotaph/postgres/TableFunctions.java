@@ -104,7 +104,7 @@ final class TableFunctions {
 
   /** A fenced subject whose id the column takes for the given one, unless that has a fence too. */
   private String askSpelling(Link.Direct link) {
-    return "CREATE INDEX %s ON cenotaph.fence ((%s));\n"
+    return "CREATE INDEX %s ON cenotaph_private.fence ((%s));\n"
             .formatted("spelling_%d_%d".formatted(table.id, link.number()), folded(link, "subject"))
         + question(
             "spelling",

@@ -73,7 +73,7 @@ final class WriteJudge {
               : "f.subject" + IS + direct.subject("NEW");
       Column generation = direct.generation();
       return (generation == null ? "" : generation.in("NEW") + IS + "1 AND ")
-          + "NOT EXISTS (SELECT FROM cenotaph.fence f WHERE %s)".formatted(fenced);
+          + "NOT EXISTS (SELECT FROM cenotaph_private.fence f WHERE %s)".formatted(fenced);
     }
     Link.Via via = (Link.Via) link;
     return "(NOT %s OR (%s AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)))"

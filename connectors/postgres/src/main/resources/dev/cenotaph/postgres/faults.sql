@@ -35,9 +35,13 @@ SELECT oid::regclass::text, 'has lost the policy cenotaph_fence, or it was alter
 FROM member m WHERE NOT EXISTS (
   SELECT FROM pg_policy p WHERE polrelid = m.oid AND polname = 'cenotaph_fence'
     AND NOT polpermissive AND polcmd = '*' AND polroles = '{0}'
-    AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0
-    AND (NOT policy_judges_writes
-      OR strpos(polwithcheck::text, ':funcid ' || 'cenotaph_private.admit'::regproc::oid || ' ') > 0))
+    AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0)
+UNION ALL
+SELECT oid::regclass::text, 'has lost the policy cenotaph_insert, or it was altered; attach again'
+FROM member m WHERE policy_judges_writes AND NOT EXISTS (
+  SELECT FROM pg_policy p WHERE polrelid = m.oid AND polname = 'cenotaph_insert'
+    AND NOT polpermissive AND polcmd = 'a' AND polroles = '{0}'
+    AND strpos(polwithcheck::text, ':funcid ' || 'cenotaph_private.admit'::regproc::oid || ' ') > 0)
 UNION ALL
 SELECT oid::regclass::text, format('has the trigger %s missing or not always enabled; attach again', needed)
 FROM member m, unnest(triggers) needed WHERE NOT EXISTS (

@@ -12,7 +12,11 @@ CREATE UNLOGGED SEQUENCE cenotaph.heartbeat;
 -- Apps may not name anything in this schema. Policies were parsed when they were made, so they can
 -- still use it. That is how every query meets the fences while no role can list them.
 CREATE SCHEMA cenotaph_private;
-CREATE VIEW cenotaph_private.fence AS SELECT subject, generation, erased FROM cenotaph.fence;
+ALTER TABLE cenotaph.fence SET SCHEMA cenotaph_private;
+CREATE VIEW cenotaph.fence AS TABLE cenotaph_private.fence;
+-- This hides no row. It keeps pg_stats, which heeds no schema, from showing samples of the ids.
+ALTER TABLE cenotaph_private.fence ENABLE ROW LEVEL SECURITY;
+CREATE POLICY cenotaph_statistics ON cenotaph_private.fence USING (true);
 
 -- The personal tables. The three scripts are formats, whose argument is a table or a partition.
 CREATE TABLE cenotaph.attached (

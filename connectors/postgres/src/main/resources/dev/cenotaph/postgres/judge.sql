@@ -37,14 +37,17 @@ BEGIN
 END $$;
 
 -- Asked once for each statement: the subjects whose fences its snapshot cannot see. Null sends
--- every row the slow way. The usual answer needs no privilege, and has a cheap function of its own.
-CREATE OR REPLACE FUNCTION cenotaph_private.none_unseen() RETURNS jsonb STABLE LANGUAGE plpgsql AS $$
+-- every row the slow way.
+-- Setting the search path would slow every statement, so it names the schema of all that it uses.
+CREATE OR REPLACE FUNCTION cenotaph_private.unseen() RETURNS jsonb STABLE LANGUAGE plpgsql
+SECURITY DEFINER AS $$
 BEGIN
-  RETURN CASE WHEN cenotaph.leased() AND cenotaph.sees_all() THEN '{}'::pg_catalog.jsonb END;
+  RETURN CASE WHEN cenotaph.leased() AND cenotaph.sees_all() THEN '{}'::pg_catalog.jsonb
+    ELSE cenotaph_private.fenced_since_snapshot() END;
 END $$;
 
-CREATE OR REPLACE FUNCTION cenotaph_private.unseen() RETURNS jsonb STABLE LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION cenotaph_private.fenced_since_snapshot() RETURNS jsonb STABLE
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF cenotaph.leased() THEN
     RETURN cenotaph_private.newest('fenced after', to_jsonb((SELECT max(position) FROM cenotaph.fence)));

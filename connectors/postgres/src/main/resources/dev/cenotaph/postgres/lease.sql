@@ -69,11 +69,11 @@ END $$;
 -- While these tables are small, the planner would read all of one for each row that is checked.
 -- These rows make it use the index. They change nothing, and no valid id holds a space.
 CREATE OR REPLACE FUNCTION cenotaph.pad() RETURNS void LANGUAGE sql AS $$
-  INSERT INTO cenotaph.fence SELECT 'padding ' || n, 1, -n FROM generate_series(0, 1999) n
+  INSERT INTO cenotaph_private.fence SELECT 'padding ' || n, 1, -n FROM generate_series(0, 1999) n
   ON CONFLICT DO NOTHING;
   INSERT INTO cenotaph.key SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', 0
   FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
-  ANALYZE (SKIP_LOCKED) cenotaph.fence, cenotaph.key
+  ANALYZE (SKIP_LOCKED) cenotaph_private.fence, cenotaph.key
 $$;
 
 -- Lists a backup on certificates.

@@ -14,7 +14,7 @@ CREATE OR REPLACE VIEW cenotaph_private.team_policy AS
 SELECT polrelid::regclass AS relation, polname, coalesce((
   SELECT obj_description(a.oid, 'pg_policy')::jsonb ? p.polname FROM pg_policy a
   WHERE a.polrelid = p.polrelid AND a.polname = 'cenotaph_anyone'), false) AS dormant
-FROM pg_policy p WHERE polname NOT IN ('cenotaph_fence', 'cenotaph_anyone', 'cenotaph_owner');
+FROM pg_policy p WHERE polname !~ '^cenotaph_';
 
 -- Views that read fenced rows with the rights of an owner who bypasses row-level security, and the
 -- roles which it binds that can use them, directly or through other views.
@@ -95,7 +95,8 @@ BEGIN
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   FOR item IN SELECT polrelid::regclass AS relation, array_agg(polname) AS ours FROM pg_policy
-      WHERE polname IN ('cenotaph_fence', 'cenotaph_anyone', 'cenotaph_owner') GROUP BY polrelid LOOP
+      WHERE polname IN ('cenotaph_fence', 'cenotaph_insert', 'cenotaph_anyone', 'cenotaph_owner')
+      GROUP BY polrelid LOOP
     FOREACH policy IN ARRAY item.ours LOOP
       EXECUTE format('DROP POLICY %I ON %s', policy, item.relation);
     END LOOP;
@@ -110,7 +111,7 @@ BEGIN
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
   FOR item IN SELECT oid::regclass AS index FROM pg_class
-      WHERE relnamespace = 'cenotaph'::regnamespace AND relname LIKE 'spelling\_%' LOOP
+      WHERE relnamespace = 'cenotaph_private'::regnamespace AND relname LIKE 'spelling\_%' LOOP
     EXECUTE format('DROP INDEX %s', item.index);
   END LOOP;
   DROP SCHEMA IF EXISTS cenotaph_rules CASCADE;

@@ -8,5 +8,6 @@ WITH RECURSIVE classified (oid) AS (
   SELECT inhrelid FROM classified JOIN pg_inherits ON inhparent = oid)
 SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'p', 'f') AND NOT relispartition AND c.oid NOT IN (TABLE classified)
-  AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link')
+  AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link',
+    'cenotaph_private')
 ORDER BY 1

@@ -33,12 +33,7 @@ class PostgresContractTest extends CustodyContract {
     private final TestServer server;
 
     Fixture(TestServer server, PostgresConfig config) throws Exception {
-      super(
-          () -> {
-            PostgresStore store = PostgresStore.open(config, "test");
-            store.engine().shutOutEarlierWriters();
-            return store;
-          });
+      super(() -> PostgresStore.open(config, "test"));
       this.server = server;
     }
 

@@ -43,8 +43,10 @@ class ReopeningTest extends AttachedBank {
           "CE001",
           client,
           "MERGE INTO accounts USING (SELECT) s ON customer = 'ann' WHEN MATCHED THEN UPDATE SET name = 'stale'");
+      assertFails(
+          "CE001", client, "UPDATE accounts SET cenotaph_generation = 1 WHERE customer = 'ann'");
     }
-    assertThat(refusals()).hasSize(4).containsOnly("ann STALE_GENERATION 3 1");
+    assertThat(refusals()).hasSize(6).containsOnly("ann STALE_GENERATION 3 1");
   }
 
   @Test

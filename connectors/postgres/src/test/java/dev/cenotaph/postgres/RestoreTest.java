@@ -79,7 +79,7 @@ class RestoreTest extends AttachedBank {
     fence("ann", 2);
     store.engine().commit(Positions.of(1));
 
-    server.sql("TRUNCATE cenotaph.fence");
+    server.sql("TRUNCATE cenotaph_private.fence");
 
     assertThatIOException().isThrownBy(store::check).withMessageContaining("rolled back");
     assertClosedUntilOpened();
@@ -96,7 +96,7 @@ class RestoreTest extends AttachedBank {
     String ours =
         "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^cenotaph'";
     server.sql("TRUNCATE " + String.join(", ", server.sql(ours)));
-    server.restoreDataOf("cenotaph", "cenotaph_link");
+    server.restoreDataOf("cenotaph", "cenotaph_link", "cenotaph_private");
     open();
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
 

@@ -77,7 +77,8 @@ class SchemaTest extends AttachedBank {
             "ALTER TABLE notes ENABLE TRIGGER zzz_cenotaph",
             "ALTER TABLE notes NO FORCE ROW LEVEL SECURITY",
             "DROP POLICY cenotaph_fence ON accounts",
-            "ALTER POLICY cenotaph_fence ON notes WITH CHECK (true)",
+            "ALTER POLICY cenotaph_fence ON notes USING (true)",
+            "ALTER POLICY cenotaph_insert ON notes WITH CHECK (true)",
             "ALTER EVENT TRIGGER cenotaph DISABLE",
             "DROP TABLE notes; CREATE TABLE notes (customer text PRIMARY KEY)")) {
       server.sql(damage);

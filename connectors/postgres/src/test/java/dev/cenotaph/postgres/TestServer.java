@@ -182,9 +182,11 @@ public final class TestServer implements AutoCloseable {
     run("pg_restore", "--single-transaction", "--clean", "-t", name, "-d", "bank", "dump");
   }
 
-  /** Loads the rows and sequences of two schemas into tables that are already there. */
-  void restoreDataOf(String one, String other) throws IOException {
-    run("pg_restore", "-1", "--data-only", "-n", one, "-n", other, "-d", "bank", "dump");
+  /** Loads the rows and sequences of some schemas into tables that are already there. */
+  void restoreDataOf(String... schemas) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("-1", "--data-only", "-d", "bank", "dump"));
+    Stream.of(schemas).forEach(schema -> arguments.add("--schema=" + schema));
+    run("pg_restore", arguments.toArray(String[]::new));
   }
 
   public void baseBackup() throws IOException {
