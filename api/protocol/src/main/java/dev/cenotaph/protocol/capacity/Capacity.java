@@ -16,6 +16,9 @@ public record Capacity(
   /** An answer or a request of up to this size does not wait behind larger ones. */
   public static final int SMALL_BYTES = 32 << 10;
 
+  /** An answer of up to this size costs less than its call, and is charged only if it must wait. */
+  public static final int TINY_BYTES = 2 << 10;
+
   /** One connection is allowed for this much heap, and takes about a quarter of it with TLS. */
   private static final int HEAP_PER_CONNECTION = 128 << 10;
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,15 +68,17 @@ public final class ResourcePool {
   private final long capacity;
   private final long maxWaiting;
 
-  // Guarded by this, as are the claims' fields.
+  // Guarded by this, as are the claims' amounts.
   private final Map<Object, Long> heldBy = new HashMap<>();
   private final Set<Claim> holders = new HashSet<>();
   private final Map<Line, Deque<Waiter>> lines = new HashMap<>();
   private long held;
-  private int waiting;
   private long cuts;
   private boolean ticking;
   private boolean wanted;
+
+  /** Changed under the lock, and read without it. */
+  private final AtomicInteger waiting = new AtomicInteger();
 
   public ResourcePool(String resource, long capacity, long maxWaiting) {
     this.resource = resource;
@@ -97,8 +100,8 @@ public final class ResourcePool {
     return held;
   }
 
-  public synchronized int waiting() {
-    return waiting;
+  public int waiting() {
+    return waiting.get();
   }
 
   /** How many connections have been cut to make room. */
@@ -121,8 +124,11 @@ public final class ResourcePool {
     private final Object owner;
     private long kept;
     private long buffered;
-    private boolean waitsForCaller;
     private boolean closed;
+
+    // Guarded by this claim, so that a small read takes the pool's lock as seldom as it can.
+    private boolean waitsForCaller;
+    private boolean ended;
 
     private Claim(ClientConnection connection, Object owner) {
       this.connection = connection;
@@ -155,13 +161,13 @@ public final class ResourcePool {
         }
         Line line = new Line(owner, size);
         if (closed
-            || waiting >= maxWaiting * size.poolSixteenths / 16
+            || waiting.get() >= maxWaiting * size.poolSixteenths / 16
             || length(line) >= maxWaiting / 2) {
           return CompletableFuture.failedFuture(new OverloadedException(resource));
         }
         Waiter waiter = new Waiter(this, amount, System.nanoTime(), new CompletableFuture<>());
         lines.computeIfAbsent(line, first -> new ArrayDeque<>()).add(waiter);
-        waiting++;
+        waiting.incrementAndGet();
         return waiter.turn;
       }
     }
@@ -178,19 +184,24 @@ public final class ResourcePool {
 
     /** Says how many bytes cannot move on until the caller reads, or sends the rest. */
     public void buffer(long bytes) {
+      waitForCaller(bytes > 0);
       synchronized (ResourcePool.this) {
-        waitForCaller(bytes > 0);
         change(kept, bytes);
       }
     }
 
-    /** Says whether the call is held up by its caller, as it is while it buffers anything. */
-    public void waitForCaller(boolean waits) {
+    /** The same, unless more has been said already. */
+    public void bufferAtLeast(long bytes) {
       synchronized (ResourcePool.this) {
-        if (waits != waitsForCaller && !closed) {
-          waitsForCaller = waits;
-          connection.waiting(waits);
-        }
+        buffer(Math.max(bytes, buffered));
+      }
+    }
+
+    /** Says whether the call is held up by its caller, as it is while it buffers anything. */
+    public synchronized void waitForCaller(boolean waits) {
+      if (waits != waitsForCaller && !ended) {
+        waitsForCaller = waits;
+        connection.waiting(waits);
       }
     }
 
@@ -202,15 +213,21 @@ public final class ResourcePool {
 
     /** How many large calls of the same owner are waiting. */
     public int largeCallsWaiting() {
+      if (waiting.get() == 0) {
+        return 0;
+      }
       synchronized (ResourcePool.this) {
-        return waiting == 0 ? 0 : length(new Line(owner, Size.LARGE));
+        return length(new Line(owner, Size.LARGE));
       }
     }
 
     @Override
     public void close() {
-      synchronized (ResourcePool.this) {
+      synchronized (this) {
         waitForCaller(false);
+        ended = true;
+      }
+      synchronized (ResourcePool.this) {
         change(0, 0);
         closed = true;
       }
@@ -223,7 +240,7 @@ public final class ResourcePool {
 
     private void change(long nextKept, long nextBuffered) {
       long more = set(nextKept, nextBuffered);
-      if (more < 0 && waiting > 0) {
+      if (more < 0 && waiting.get() > 0) {
         admitWaiters();
       } else if (more > 0 && held > capacity) {
         makeRoom();
@@ -268,7 +285,7 @@ public final class ResourcePool {
       Deque<Waiter> line = next.getValue();
       Waiter waiter =
           now - line.getFirst().sinceNanos < BACKLOG_NANOS ? line.removeFirst() : line.removeLast();
-      waiting--;
+      waiting.decrementAndGet();
       if (line.isEmpty()) {
         lines.remove(next.getKey());
       }
@@ -316,7 +333,7 @@ public final class ResourcePool {
         cuts += stalled.size();
       }
       wanted = false;
-      if (waiting > 0 || held > capacity) {
+      if (waiting.get() > 0 || held > capacity) {
         makeRoom();
       }
     }
@@ -333,7 +350,7 @@ public final class ResourcePool {
                   && over.add(waiter));
     }
     lines.values().removeIf(Deque::isEmpty);
-    waiting -= over.size();
+    waiting.addAndGet(-over.size());
     over.forEach(this::refuse);
   }
 

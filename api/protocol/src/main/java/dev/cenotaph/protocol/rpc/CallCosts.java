@@ -20,6 +20,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges each call's connection for a large request until the call ends, and for its replies until
@@ -69,7 +70,7 @@ public final class CallCosts implements ServerInterceptor {
       }
     }
     Charged<Q, R> charged = new Charged<>(call, connection);
-    if (!charged.hasOneRequest() && !charged.request.tryHold(CALL_BYTES, Size.SMALL)) {
+    if (!charged.hasOneRequest() && !charged.tryHoldRequest(CALL_BYTES, Size.SMALL)) {
       call.close(NO_ROOM, new Metadata());
       return new ServerCall.Listener<>() {};
     }
@@ -83,14 +84,21 @@ public final class CallCosts implements ServerInterceptor {
   }
 
   private final class Charged<Q, R> extends SimpleForwardingServerCall<Q, R> {
-    private final Claim request;
     private final Claim answer;
+    private @Nullable Claim request;
     private long unsentBytes;
 
     Charged(ServerCall<Q, R> call, ClientConnection connection) {
       super(call);
-      request = memory.claim(connection, connection);
       answer = memory.claim(connection, connection);
+    }
+
+    /** Most calls never need this claim. */
+    boolean tryHoldRequest(long bytes, Size size) {
+      if (request == null) {
+        request = memory.claimLike(answer);
+      }
+      return request.tryHold(bytes, size);
     }
 
     boolean hasOneRequest() {
@@ -101,6 +109,9 @@ public final class CallCosts implements ServerInterceptor {
     public void sendMessage(R message) {
       super.sendMessage(message);
       int bytes = ((MessageLite) message).getSerializedSize();
+      if (bytes <= Capacity.TINY_BYTES && connectionKeepsUp()) {
+        return;
+      }
       if (getMethodDescriptor().getType().serverSendsOneMessage()) {
         answer.buffer(CALL_BYTES + bytes);
       } else if (!isReady()) {
@@ -118,10 +129,15 @@ public final class CallCosts implements ServerInterceptor {
     /** A stream's last replies may be too few to have made it unready. */
     @Override
     public void close(Status status, Metadata trailers) {
-      if (hasOneRequest()) {
-        answer.waitForCaller(true);
+      if (hasOneRequest() && !connectionKeepsUp()) {
+        answer.bufferAtLeast(CALL_BYTES + Capacity.TINY_BYTES);
       }
       super.close(status, trailers);
+    }
+
+    /** Frames are ready while the whole connection has little to send, and gRPC by the call. */
+    private boolean connectionKeepsUp() {
+      return !GrpcBuffers.carries(this) && isReady();
     }
 
     private synchronized void sent() {
@@ -132,7 +148,9 @@ public final class CallCosts implements ServerInterceptor {
     }
 
     private void release() {
-      request.close();
+      if (request != null) {
+        request.close();
+      }
       answer.close();
     }
 
@@ -145,7 +163,7 @@ public final class CallCosts implements ServerInterceptor {
           GrpcBuffers.parsed();
           long bytes = hasOneRequest() ? ((MessageLite) message).getSerializedSize() : 0;
           if (bytes <= UNCHARGED_REQUEST_BYTES
-              || request.tryHold(PARSED_FACTOR * bytes, Size.ofBytes(bytes))) {
+              || tryHoldRequest(PARSED_FACTOR * bytes, Size.ofBytes(bytes))) {
             super.onMessage(message);
           } else if (!refused) {
             refused = true;

@@ -7,6 +7,7 @@ import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.ServerCall;
 import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
@@ -51,6 +52,10 @@ final class GrpcBuffers {
     if (tracer != null) {
       tracer.parsed();
     }
+  }
+
+  static boolean carries(ServerCall<?, ?> call) {
+    return call.getAttributes().get(METER) != null;
   }
 
   void accepted(Channel socket, ClientConnection connection) {

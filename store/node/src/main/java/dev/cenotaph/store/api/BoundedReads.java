@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -30,8 +31,11 @@ import java.util.function.ToLongFunction;
  * erasure waits for all that is inside.
  */
 final class BoundedReads {
-  /** At 16 KiB each, these fill half of the gate, and leave the other half to writes. */
-  private static final long READS_AT_THE_GATE = Settings.DEFAULT.memoryBytes() / (32 << 10);
+  /**
+   * So many reads go to the gate uncounted, and as many again by their callers' shares. At 16 KiB
+   * each, they leave half of the gate to writes.
+   */
+  private static final long PLACES = Settings.DEFAULT.memoryBytes() / (64 << 10);
 
   /** Roughly what a row occupies beyond its ids and its value, as objects or as JSON. */
   private static final int ROW_BYTES = 160;
@@ -42,6 +46,8 @@ final class BoundedReads {
   /** With this many of a caller's reads waiting, a page of its is unlikely to find room. */
   private static final int HOPELESS_CALLS = 16;
 
+  private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
+
   record Take(int max, Duration visibility, Duration patience) {}
 
   private record Cost<T>(
@@ -50,11 +56,12 @@ final class BoundedReads {
   private final Store store;
   private final long fileBytes;
   private final ResourcePool places;
+  private final AtomicInteger uncounted = new AtomicInteger();
 
   BoundedReads(Store store, Capacity capacity) {
     this.store = store;
     fileBytes = capacity.fileBytes();
-    places = new ResourcePool("place at its gate", READS_AT_THE_GATE, 8 * READS_AT_THE_GATE);
+    places = new ResourcePool("place at its gate", PLACES, 16 * PLACES);
   }
 
   Store store() {
@@ -63,6 +70,11 @@ final class BoundedReads {
 
   /** Starts a read once its caller has a place at the gate, which it keeps until the read ends. */
   <T> CompletableFuture<T> atGate(Claim claim, Supplier<CompletableFuture<T>> read) {
+    if (uncounted.incrementAndGet() <= PLACES) {
+      return NOW.thenCompose(now -> read.get())
+          .whenComplete((result, failure) -> uncounted.decrementAndGet());
+    }
+    uncounted.decrementAndGet();
     Claim place = places.claimLike(claim);
     return place
         .await(1, Size.SMALL)
@@ -152,7 +164,7 @@ final class BoundedReads {
           }
           T result = query.run(engine, filter);
           long bytes = cost.bytes.applyAsLong(result);
-          if (claim.tryHold(bytes, Size.ofBytes(bytes))) {
+          if (bytes <= Capacity.TINY_BYTES || claim.tryHold(bytes, Size.ofBytes(bytes))) {
             return Optional.of(result);
           }
           cost.drop.accept(result);

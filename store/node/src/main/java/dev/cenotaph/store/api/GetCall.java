@@ -3,6 +3,8 @@ package dev.cenotaph.store.api;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.v1.Row;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.EOFException;
@@ -23,6 +25,7 @@ final class GetCall {
   private final Executor steps;
   private @Nullable OpenRow open;
   private long sentBytes;
+  private volatile boolean streaming;
 
   private GetCall(ServerCallStreamObserver<Row> client, Executor files) {
     this.client = client;
@@ -34,19 +37,34 @@ final class GetCall {
       ServerCallStreamObserver<Row> client,
       Executor files) {
     GetCall call = new GetCall(client, files);
-    client.setOnReadyHandler(() -> call.steps.execute(call::send));
-    client.setOnCancelHandler(() -> call.steps.execute(call::send));
-    row.whenCompleteAsync(call::begin, call.steps);
+    client.setOnReadyHandler(call::resume);
+    client.setOnCancelHandler(call::resume);
+    row.whenComplete(call::begin);
   }
 
+  /** A small value that is in memory goes at once, which saves two changes of thread. */
   private void begin(Optional<OpenRow> found, @Nullable Throwable failure) {
     if (failure != null) {
       client.onError(Failure.status(failure));
     } else if (found.isEmpty()) {
       client.onCompleted();
+    } else if (found.get().row().value() instanceof Value.InMemory value
+        && value.size() <= Capacity.SMALL_BYTES) {
+      client.onNext(Messages.head(found.get().row()).setValue(value.bytes()).build());
+      client.onCompleted();
     } else {
-      open = found.get();
-      send();
+      streaming = true;
+      steps.execute(
+          () -> {
+            open = found.get();
+            send();
+          });
+    }
+  }
+
+  private void resume() {
+    if (streaming) {
+      steps.execute(this::send);
     }
   }
 
