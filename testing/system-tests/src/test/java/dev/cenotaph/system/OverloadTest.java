@@ -29,11 +29,13 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -260,14 +262,22 @@ class OverloadTest {
     return socket;
   }
 
+  /** An engine that falls behind turns writes away, and an app then sends them again. */
   private static void fill(StoreClient store, int rows, int bytes) throws InterruptedException {
     ByteString value = ByteString.copyFrom(new byte[bytes]);
-    List<CompletableFuture<Outcome>> writes = new ArrayList<>();
-    for (int i = 0; i < rows; i++) {
-      String subject = store.name().equals("jobs") ? "queued" : "big";
-      writes.add(store.write(Write.put(subject, 1, "k" + i, value)));
+    String subject = store.name().equals("jobs") ? "queued" : "big";
+    List<Write> left =
+        IntStream.range(0, rows).mapToObj(i -> Write.put(subject, 1, "k" + i, value)).toList();
+    while (!left.isEmpty()) {
+      var sent = new IdentityHashMap<Write, CompletableFuture<Outcome>>();
+      for (Write write : left) {
+        sent.put(write, store.write(write));
+      }
+      assertThat(sent.values())
+          .map(CompletableFuture::join)
+          .hasOnlyElementsOfTypes(Outcome.Accepted.class, Outcome.Overloaded.class);
+      left = left.stream().filter(write -> sent.get(write).join().retryable()).toList();
     }
-    assertThat(writes).map(CompletableFuture::join).hasOnlyElementsOfType(Outcome.Accepted.class);
   }
 
   private List<String> capped(String node) {
