@@ -28,6 +28,7 @@ public final class DutyCycle implements Throttle {
 
   private final LongSupplier nanos;
   private final DoubleSupplier share;
+  private final DoubleSupplier stretches;
   private volatile boolean cancelled;
   private volatile long stintStartNanos;
   private final AtomicLong stintBytes = new AtomicLong();
@@ -39,6 +40,13 @@ public final class DutyCycle implements Throttle {
    *     nears.
    */
   public DutyCycle(LongSupplier nanos, DoubleSupplier share) {
+    // Without random rests, nodes that began together would take every step together.
+    this(nanos, share, () -> ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+  }
+
+  /** Each rest is multiplied by the next of the {@code stretches}. */
+  DutyCycle(LongSupplier nanos, DoubleSupplier share, DoubleSupplier stretches) {
+    this.stretches = stretches;
     this.nanos = nanos;
     stintStartNanos = nanos.getAsLong();
     this.share = share;
@@ -68,8 +76,7 @@ public final class DutyCycle implements Throttle {
   public void rest() {
     long startNanos = nanos.getAsLong();
     long workedNanos = Math.max(startNanos - stintStartNanos, stintBytes.get() * NANOS_PER_BYTE);
-    // Nodes that began together would otherwise take every step together.
-    double stretch = ThreadLocalRandom.current().nextDouble(0.5, 1.5);
+    double stretch = stretches.getAsDouble();
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {
         return;

@@ -12,15 +12,25 @@ class DutyCycleTest {
   @Test
   void bytesWrittenAreRestedForOnceThoughTheyTookNoTime() {
     // Time passes only when a rest asks for the share.
-    Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater).after(() -> {});
+    Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1).after(() -> {});
 
     cycle.wrote(2_000_000);
     cycle.rest();
     long rested = nanos;
     cycle.rest();
 
-    assertThat(rested).isBetween(MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(60));
+    assertThat(rested).isEqualTo(MILLISECONDS.toNanos(40));
     assertThat(nanos).isEqualTo(rested);
+  }
+
+  @Test
+  void aRestIsStretched() {
+    Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1.5);
+
+    cycle.wrote(2_000_000);
+    cycle.rest();
+
+    assertThat(nanos).isEqualTo(MILLISECONDS.toNanos(60));
   }
 
   @Test
