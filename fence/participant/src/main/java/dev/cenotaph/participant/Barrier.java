@@ -1,17 +1,13 @@
 package dev.cenotaph.participant;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,21 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
  *
- * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. Time
- * decides only when to ask ({@link BarrierPacer}), and whom ({@link MemberRoute}).
- *
- * <p>Messages are what a barrier costs, so a round goes only to the majority that was quickest, and
- * to all if it is slow to pass.
- *
- * <p>A {@link Relay}'s answer stands for a majority's, and passes a round by itself.
+ * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. A {@link
+ * Relay}'s answer stands for a majority's, and passes a round by itself. Nothing here depends on a
+ * clock for safety: time decides only when a round leaves ({@link BarrierTimer}) and who gets it
+ * ({@link BarrierRouter}).
  */
 final class Barrier {
-  static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
-  private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
-
-  /** A round sent only to a majority is followed by one to all if it has not passed by then. */
-  private static final long HEDGE_NANOS = Duration.ofMillis(10).toNanos();
-
   /** What a barrier tells its owner. */
   interface Listener {
     /** The round is about to be sent, so it serves whatever has arrived. Returns how many. */
@@ -54,54 +41,36 @@ final class Barrier {
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
-  private final BarrierPacer rhythm;
   private final HeldLease lease;
   private final Listener listener;
   private final Quorum quorum;
-  private final MemberRoute members;
-  private final @Nullable RelayRoute relay;
-  private final HedgeTimer overdue = new HedgeTimer(HEDGE_NANOS);
+  private final BarrierTimer timer;
+  private final BarrierRouter router;
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
+  private long roster;
   private long sent;
-  private long sentAt;
   private long passed;
 
-  /** Answers to earlier rounds were for another era. */
+  /** The first round since the authority was last recovered. Earlier answers are ignored. */
   private long eraRound;
-
-  private boolean wanted;
-  private long wantedAt;
-  private long timerAt;
-  private boolean timerSet;
-  private boolean askAll = true;
-
-  /** The last round that went to every member. */
-  private long sentToAll;
-
-  private long sentToAllAt;
-  private boolean lastWasRelayed;
-  private long roster;
 
   Barrier(
       Loop loop,
       AuthorityLink link,
       FenceLog fences,
-      BarrierPacer rhythm,
+      BarrierPacer pacer,
       HeldLease lease,
       Listener listener) {
-    this.lease = lease;
     this.loop = loop;
     this.link = link;
     this.fences = fences;
+    this.lease = lease;
     this.listener = listener;
-    this.rhythm = rhythm;
     quorum = new Quorum(fences, link.members());
-    members = new MemberRoute(link, quorum);
-    sentAt = loop.nanos();
-    sentToAllAt = sentAt;
-    // A lease rests on what the authority itself remembers having answered.
-    relay = link.hasRelay() && lease.lengthMs() == 0 ? new RelayRoute(loop) : null;
+    timer = new BarrierTimer(loop, pacer, this::sendIfDue);
+    // A lease is valid only if the authority itself answered, so its holder cannot use a relay.
+    router = new BarrierRouter(loop, link, quorum, lease.lengthMs() == 0);
   }
 
   void begin(Incarnation from) {
@@ -145,86 +114,56 @@ final class Barrier {
     return roster;
   }
 
-  /** Sends the next round as soon as the rhythm allows. */
+  /** Sends the next round as soon as the pacer allows. */
   void request() {
     requestAt(loop.nanos());
   }
 
   /** As {@link #request}, but the round may wait until then for others to share it. */
   void requestAt(long nanos) {
-    if (!wanted || nanos - wantedAt < 0) {
-      wantedAt = nanos;
-    }
-    wanted = true;
-    pump();
+    timer.want(nanos);
+    sendIfDue();
   }
 
   /** Replaces lost messages, and looks for fences whose notice was lost. */
   void tick() {
-    // Directives and notices come from the authority alone, so relayed rounds are no heartbeat.
-    boolean outOfTouch = lastWasRelayed && loop.nanos() - sentToAllAt >= HEARTBEAT_NANOS;
-    if (outOfTouch || loop.nanos() - sentAt >= (passed < sent ? RESEND_NANOS : HEARTBEAT_NANOS)) {
+    if (router.needsRoundToAll(passed < sent)) {
       requestOfAll();
     }
   }
 
   private void requestOfAll() {
-    askAll = true;
+    router.sendNextToAll();
     request();
   }
 
-  private void pump() {
-    boolean mayNeedHedge = passed < sent && sentToAll < sent;
-    if (incarnation == null || !(wanted || mayNeedHedge)) {
+  private void sendIfDue() {
+    boolean isHedge = !timer.wanted();
+    if (incarnation == null || (isHedge && !(passed < sent && router.canHedge(sent)))) {
       return;
     }
-    long hedgeNanos = lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS;
-    long dueAt = wanted ? rhythm.allowedFrom(wantedAt) : sentAt + hedgeNanos;
+    long dueAt = isHedge ? router.hedgeAt() : timer.dueAt();
     if (dueAt - loop.nanos() <= 0) {
-      send(incarnation);
-    } else if (!timerSet || dueAt - timerAt < 0) {
-      timerSet = true;
-      timerAt = dueAt;
-      loop.schedule(
-          Duration.ofNanos(dueAt - loop.nanos()),
-          () -> {
-            timerSet &= timerAt != dueAt;
-            pump();
-          });
+      send(incarnation, isHedge);
+    } else {
+      timer.wakeAt(dueAt);
     }
   }
 
-  private void send(Incarnation from) {
-    rhythm.sending(listener.sending());
-    lastWasRelayed = wanted && !askAll && relay != null && relay.prompt();
-    // A round that nobody wanted is the hedge.
-    boolean toAll = !lastWasRelayed && (askAll || !wanted || overdue.at(loop.nanos()));
-    askAll = false;
-    wanted = false;
+  private void send(Incarnation from, boolean isHedge) {
+    timer.sending(listener.sending());
     sent++;
-    sentAt = loop.nanos();
-    overdue.sent(sent, sentAt);
-    if (toAll) {
-      sentToAll = sent;
-      sentToAllAt = sentAt;
-    }
-    BarrierRequest.Builder draft =
+    BarrierRequest.Builder request =
         BarrierRequest.newBuilder()
             .setRound(sent)
             .setFrom(from)
             .setPosition(fences.position())
             .setDirectivesVersion(directives.getVersion())
             .setMaxFences(MemberRoute.FEW_FENCES);
-    lease.sending(draft);
-    BarrierRequest request = draft.build();
-    if (relay != null && (lastWasRelayed || relay.wantsProbe())) {
-      relay.asking(sent);
-      link.barrier(link.members(), request);
-    }
-    if (!lastWasRelayed) {
-      members.ask(request, toAll, sentAt);
-    }
-    pump();
+    lease.sending(request);
+    router.send(request.build(), isHedge);
+    // This sets the timer for the round's hedge.
+    sendIfDue();
   }
 
   private void receive(int number, BarrierReply reply) {
@@ -232,6 +171,7 @@ final class Barrier {
       return;
     }
     if (reply.getRound() == 0) {
+      // This answers no round. It is a notice that the member has new fences.
       if (reply.getApplied() > fences.position()) {
         requestOfAll();
       }
@@ -241,7 +181,7 @@ final class Barrier {
       return;
     }
     if (number == link.members()) {
-      receiveRelayed(requireNonNull(relay), reply);
+      receiveRelayed(reply);
       return;
     }
     switch (reply.getStanding()) {
@@ -253,7 +193,7 @@ final class Barrier {
   }
 
   private void receiveCurrent(int number, BarrierReply reply) {
-    members.answered(number, reply.getRound());
+    router.memberAnswered(number, reply.getRound());
     roster = Math.max(roster, reply.getRoster());
     long held = fences.position();
     boolean agrees = absorb(fences, reply, listener::fetched);
@@ -264,17 +204,14 @@ final class Barrier {
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
     }
-    if (quorum.hasMoreFences(number) && !members.busyWith(reply.getApplied() - fences.position())) {
+    if (quorum.hasMoreFences(number) && !router.busyWith(reply.getApplied() - fences.position())) {
       request();
     }
     long before = passed;
     passed = Math.max(passed, quorum.clearedByMajority());
     if (passed > before) {
-      overdue.passed(passed, loop.nanos());
+      router.passedByMajority(before, passed);
       lease.passed(passed);
-      if (before < sentToAll && passed >= sentToAll) {
-        members.chooseQuickest(sentToAll);
-      }
     }
     if (fences.position() > held && lease.lengthMs() > 0) {
       // The acknowledgement waits to hear that this node has the fence.
@@ -285,15 +222,15 @@ final class Barrier {
     }
   }
 
-  private void receiveRelayed(RelayRoute route, BarrierReply reply) {
+  private void receiveRelayed(BarrierReply reply) {
     if (reply.getRoster() > roster) {
       // Some node has been replaced or retired, and only the authority knows whether this one has.
-      route.answered(reply.getRound());
+      router.relayAnswered(reply.getRound());
       requestOfAll();
     } else if (absorb(fences, reply, listener::fetched)) {
-      route.answered(reply.getRound());
+      router.relayAnswered(reply.getRound());
       passed = Math.max(passed, reply.getRound());
-      overdue.passed(passed, loop.nanos());
+      router.passedByRelay(passed);
       listener.advanced();
     }
   }

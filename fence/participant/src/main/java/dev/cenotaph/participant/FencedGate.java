@@ -54,7 +54,7 @@ final class FencedGate implements Gate {
   private final Settings settings;
   private final Admission admission;
   private final Node node;
-  private final BarrierPacer rhythm;
+  private final BarrierPacer pacer;
   private final AtomicLong heldBytes = new AtomicLong();
   private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
 
@@ -65,12 +65,12 @@ final class FencedGate implements Gate {
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
 
-  FencedGate(Loop loop, Settings settings, Admission admission, BarrierPacer rhythm, Node node) {
+  FencedGate(Loop loop, Settings settings, Admission admission, BarrierPacer pacer, Node node) {
     this.loop = loop;
     this.settings = settings;
     this.admission = admission;
     this.node = node;
-    this.rhythm = rhythm;
+    this.pacer = pacer;
   }
 
   long heldBytes() {
@@ -126,7 +126,7 @@ final class FencedGate implements Gate {
     writeAsked.set(false);
     readAsked.set(false);
     int before = waiting.size();
-    rhythm.roundStarting(collect());
+    pacer.roundStarting(collect());
     return waiting.size() - before;
   }
 
@@ -221,7 +221,7 @@ final class FencedGate implements Gate {
     AtomicBoolean asked = write ? writeAsked : readAsked;
     // A write's round is due soon enough for a read.
     if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {
-      loop.execute(() -> seekPassage(rhythm.wantedAt(write)));
+      loop.execute(() -> seekPassage(pacer.wantedAt(write)));
     }
   }
 

@@ -35,7 +35,7 @@ final class HedgeTimer {
     }
   }
 
-  boolean at(long nowNanos) {
+  boolean isLate(long nowNanos) {
     return timed != 0 && nowNanos - timedAt >= Math.min(TIMES_THE_USUAL * usualNanos, longestNanos);
   }
 }

@@ -1,6 +1,6 @@
 package dev.cenotaph.participant;
 
-import static dev.cenotaph.participant.Barrier.RESEND_NANOS;
+import static dev.cenotaph.participant.BarrierRouter.RESEND_NANOS;
 
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import java.util.List;
