@@ -59,6 +59,10 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} holds erased bytes past its deadline"}
+      - alert: CenotaphStoreFault
+        expr: max(cenotaph_faults_open) > 0
+        labels: {severity: page}
+        annotations: {summary: "A store has a fault and confirms no erasure; cenotaph alerts names it"}
       - alert: CenotaphRefusalsNotShipped
         expr: cenotaph_audit_spool_bytes > 1e6
         for: 10m

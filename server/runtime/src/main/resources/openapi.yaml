@@ -116,6 +116,7 @@ paths:
         - {name: ticket, in: query, schema: {type: string}}
         - {name: ids, in: query, description: "Erasure ids and ranges, such as 3,10-20", schema: {type: string}}
         - {name: at_risk, in: query, schema: {type: boolean}}
+        - {name: retained, in: query, description: Whether they wait only for kept rows, schema: {type: boolean}}
         - {name: older_than_s, in: query, schema: {type: integer}}
         - {name: newer_than_s, in: query, schema: {type: integer}}
         - {name: cursor, in: query, schema: {type: string}}
@@ -189,7 +190,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [partial, complete, held, cancelled, at_risk]
+                required: [partial, complete, held, cancelled, at_risk, retained]
                 additionalProperties: false
                 properties:
                   partial: {type: integer}
@@ -197,6 +198,7 @@ paths:
                   held: {type: integer}
                   cancelled: {type: integer}
                   at_risk: {type: integer}
+                  retained: {type: integer, description: Those of the partial ones that wait only for kept rows}
         default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}:
     get:
@@ -238,7 +240,30 @@ paths:
                 additionalProperties: false
                 properties:
                   stores: {type: array, items: {type: string}}
-        "409": {$ref: "#/components/responses/Problem", description: It is not partial}
+        "409": {$ref: "#/components/responses/Problem", description: It waits for no store}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/other-subjects:
+    post:
+      operationId: declareOtherSubject
+      tags: [authority]
+      summary: Declare that a store's rows under another spelling of the id are someone else's
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [store, stored_as, reason]
+              additionalProperties: false
+              properties:
+                store: {type: string}
+                stored_as: {type: string}
+                reason: {type: string, description: It goes in the audit log and on the certificate}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: The store has reported no such spelling}
         default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}/certificate:
     get:
@@ -1112,7 +1137,7 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by]
+      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1135,9 +1160,10 @@ components:
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost"}
         reopened_at: {type: [string, "null"], format: date-time}
         reopened_by: {type: [string, "null"]}
+        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
     Progress:
       type: object
-      required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired]
+      required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired, rows_kept, stored_as]
       additionalProperties: false
       properties:
         rows_removed: {type: integer}
@@ -1149,9 +1175,11 @@ components:
         purged_at: {type: [string, "null"], format: date-time}
         lapses: {type: integer}
         retired: {type: boolean}
+        rows_kept: {type: integer, description: "While there are any, verified_at is null"}
+        stored_as: {type: array, items: {type: string}, description: "Other spellings of the id that have rows here, and hold the erasure up"}
     ErasureSummary:
       type: object
-      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons, unconfirmed_stores, nothing_found, reopened_at]
+      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1168,6 +1196,7 @@ components:
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost"}
         reopened_at: {type: [string, "null"], format: date-time}
+        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
     BatchResult:
       type: object
       required: [id, subject, generation, result]
@@ -1188,23 +1217,76 @@ components:
         held: {type: boolean}
         rows: {type: integer}
         stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
-        warnings: {type: array, items: {type: string, enum: [not_found, large, uncounted, held]}}
+        warnings: {type: array, items: {type: string, enum: [not_found, large, uncounted, held, other_spelling, blocked, store_fault]}}
     Count:
       type: object
-      required: [rows, error]
+      required: [rows, error, tables, stored_as, faults]
       additionalProperties: false
       properties:
         rows: {type: [integer, "null"]}
         error: {type: [string, "null"]}
+        tables: {type: array, items: {$ref: "#/components/schemas/TablePreview"}}
+        stored_as: {type: array, items: {type: string}, description: "Other spellings of the id, whose rows would not be erased"}
+        faults: {type: array, items: {$ref: "#/components/schemas/Fault"}}
+    Retained:
+      type: object
+      required: [store, table, rows, why, until]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        table: {type: string}
+        rows: {type: integer}
+        why: {type: string}
+        until: {type: [string, "null"], format: date-time}
+    TablePreview:
+      type: object
+      required: [table, deleted, anonymized, kept, shared, why_kept, kept_until, blocking, why_blocking]
+      additionalProperties: false
+      properties:
+        table: {type: string}
+        deleted: {type: integer}
+        anonymized: {type: integer}
+        kept: {type: integer}
+        shared: {type: integer}
+        why_kept: {type: [string, "null"]}
+        kept_until: {type: [string, "null"], format: date-time}
+        blocking: {type: integer}
+        why_blocking: {type: [string, "null"]}
+    Fault:
+      type: object
+      required: [kind, name, detail, may_hold_erased_rows]
+      additionalProperties: false
+      properties:
+        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner]}
+        name: {type: string}
+        detail: {type: string}
+        may_hold_erased_rows: {type: boolean}
+    Coverage:
+      type: object
+      required: [as_of, tables]
+      additionalProperties: false
+      properties:
+        as_of: {type: [string, "null"], format: date-time}
+        tables: {type: array, items: {$ref: "#/components/schemas/CoveredTable"}}
+    CoveredTable:
+      type: object
+      required: [table, rule, direct, via]
+      additionalProperties: false
+      properties:
+        table: {type: string}
+        rule: {type: string, enum: [delete, anonymize, keep, impersonal]}
+        direct: {type: boolean}
+        via: {type: array, items: {type: string}}
     Recount:
       type: object
-      required: [rows, checked_at, node, error]
+      required: [rows, checked_at, node, error, rows_kept]
       additionalProperties: false
       properties:
         rows: {type: [integer, "null"]}
         checked_at: {type: [string, "null"], format: date-time}
         node: {type: [string, "null"]}
         error: {type: [string, "null"]}
+        rows_kept: {type: integer, description: "Those of the rows that are kept by rule"}
     HoldCounts:
       type: object
       required: [holds, held_requests, confirmed]
@@ -1228,7 +1310,7 @@ components:
         ended_by: {type: [string, "null"]}
         ended_at: {type: [string, "null"], format: date-time}
         started_erasure_id: {type: [string, "null"]}
-        warnings: {type: array, items: {type: string, enum: [not_found, uncounted]}, description: "Only when it is placed, and no store showed a row of the subject"}
+        warnings: {type: array, items: {type: string, enum: [not_found, uncounted, other_spelling]}, description: "Only when it is placed, and no store showed a row of the subject"}
     Token:
       type: object
       required: [name, role, stores, created_by, created_at, revoked_by, revoked_at]
@@ -1249,7 +1331,7 @@ components:
       properties:
         name: {type: string}
         kind: {type: [string, "null"]}
-        state: {type: string, enum: [current, behind, retired]}
+        state: {type: string, enum: [current, behind, faulty, retired]}
         paused: {type: boolean}
         rows_per_s: {type: [integer, "null"]}
         backlog: {type: integer}
@@ -1259,7 +1341,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/StoreNode"}}
     StoreNode:
       type: object
-      required: [name, incarnation, backlog, last_receipt_at, last_purge_at, quarantined_since, patrol]
+      required: [name, incarnation, backlog, last_receipt_at, last_purge_at, quarantined_since, patrol, faults]
       additionalProperties: false
       properties:
         name: {type: string}
@@ -1269,6 +1351,7 @@ components:
         last_purge_at: {type: [string, "null"], format: date-time}
         quarantined_since: {type: [string, "null"], format: date-time}
         patrol: {$ref: "#/components/schemas/Patrol"}
+        faults: {type: array, items: {$ref: "#/components/schemas/Fault"}}
     Patrol:
       type: object
       required: [passes, covered, covered_since, rows, open_lapses]
@@ -1281,19 +1364,20 @@ components:
         open_lapses: {type: integer}
     Alert:
       type: object
-      required: [id, type, erasure_id, subject, store, node, attempts, last_error, retry_at, raised_at]
+      required: [id, type, erasure_id, subject, store, node, attempts, last_error, retry_at, raised_at, fault]
       additionalProperties: false
       properties:
         id: {type: string}
-        type: {type: string}
-        erasure_id: {type: string}
-        subject: {$ref: "#/components/schemas/Id"}
+        type: {type: string, description: "sweep_failing, or store_fault, which has no erasure or subject"}
+        erasure_id: {type: [string, "null"]}
+        subject: {type: [string, "null"]}
         store: {type: string}
         node: {type: string}
         attempts: {type: integer}
         last_error: {type: string}
         retry_at: {type: [string, "null"], format: date-time}
         raised_at: {type: [string, "null"], format: date-time}
+        fault: {oneOf: [{$ref: "#/components/schemas/Fault"}, {type: "null"}]}
     Webhook:
       type: object
       required: [name, url, backlog, last_error, retry_at]
@@ -1328,12 +1412,23 @@ components:
         requested_at: {type: string, format: date-time}
         first_completed_at: {type: [string, "null"], format: date-time}
         issued_at: {type: string, format: date-time}
-        stores: {type: object, additionalProperties: {type: object}}
+        stores:
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              status: {type: string, enum: [confirmed, retained, retired_unconfirmed]}
+              coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
+              retention_ended_at: {type: [string, "null"], format: date-time}
+              other_subjects: {type: array, items: {type: object}, description: "Spellings whose rows an operator declared to be someone else's"}
+              withdrawals: {type: array, items: {type: object}, description: "When a fault or a failing sweep took the confirmation back"}
         unconfirmed_stores: {type: array, items: {type: string}}
         nothing_found: {type: boolean}
         algorithm: {type: string}
         key_id: {type: string}
         signature: {type: string, contentEncoding: base64}
+        state: {type: string, enum: [complete, partial]}
+        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
     Checkpoint:
       type: object
       required: [type, format, cluster, checkpoint, at, positions, previous, hash, algorithm, key_id, signature]

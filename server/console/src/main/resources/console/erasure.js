@@ -1,11 +1,12 @@
 import { get, post } from "./api.js";
 import { h, update } from "./dom.js";
 import { download } from "./download.js";
-import { due } from "./erasures.js";
+import { due, waitsOnlyForKeptRows } from "./erasures.js";
 import { count, moment, number, relative, some } from "./format.js";
 import { button, confirmation, toast } from "./forms.js";
 import { refusedWrites, timeline } from "./history.js";
 import { holdsTable } from "./holds.js";
+import { keptCard, spellingNotices } from "./inspection.js";
 import { live } from "./live.js";
 import {
   badge,
@@ -67,6 +68,7 @@ export function erasurePage({ id, signal, operator, pulse }) {
         summary(erasure, stores),
         erasure.holds.length > 0 &&
           card("Legal holds", holdsTable(erasure.holds, operator, refresh)),
+        keptCard(erasure),
         stores.length > 0 && card("Stores", table(STORE_COLUMNS, stores)),
         h(
           "div",
@@ -98,6 +100,7 @@ function storeStatus(store) {
       badge("warn", store.lapses ? "◐ Rows came back" : "◐ Pending"),
       store.paused && badge("hold", "Sweeps paused"),
     ];
+  if (store.rows_kept > 0) return badge("hold", `Keeps ${count(store.rows_kept, "row")}`);
   return store.verified_at
     ? badge("good", "✓ Verified empty")
     : badge("bad", "Retired, never verified");
@@ -110,7 +113,13 @@ function summary(erasure, stores) {
   return card(
     null,
     row(h("h2", { class: "subject" }, code(erasure.subject)), stateBadge(erasure.state)),
-    h("div", { role: "status", class: "stack" }, verdict(erasure), cautions(erasure)),
+    h(
+      "div",
+      { role: "status", class: "stack" },
+      verdict(erasure),
+      cautions(erasure),
+      spellingNotices(erasure.stores),
+    ),
     stores.length > 0 &&
       h(
         "div",
@@ -130,6 +139,11 @@ function summary(erasure, stores) {
 }
 
 function verdict(erasure) {
+  if (waitsOnlyForKeptRows(erasure))
+    return notice(
+      "hold",
+      "Not complete: some rows are kept by rule. They are hidden, and go by themselves when they fall due.",
+    );
   switch (erasure.state) {
     case "partial":
       return notice(
@@ -173,8 +187,8 @@ function cautions({ nothing_found, unconfirmed_stores, reopened_at, reopened_by 
   ].filter(Boolean);
 }
 
-function certificate({ id, state }) {
-  if (state !== "complete")
+function certificate({ id, pending_stores }) {
+  if (pending_stores.length > 0)
     return card(
       "Certificate",
       muted("None while the erasure is partial. It is issued once every store has confirmed."),
@@ -191,7 +205,7 @@ function certificate({ id, state }) {
   );
 }
 
-function actions({ id, subject, state }, refresh) {
+function actions({ id, subject, state, pending_stores }, refresh) {
   async function retry() {
     const { stores } = await post(`/v1/erasures/${id}/retry`);
     toast("plain", `Asked ${some(stores)} to retry now.`);
@@ -204,7 +218,7 @@ function actions({ id, subject, state }, refresh) {
     await refresh();
   }
   return [
-    state === "partial" && button("Retry now", retry),
+    pending_stores.length > 0 && button("Retry now", retry),
     state === "held" && button("Cancel request", cancel),
   ];
 }

@@ -49,7 +49,11 @@ const COLUMNS = [
     e.unconfirmed_stores.length > 0 && badge("warn", `Not checked: ${some(e.unconfirmed_stores)}`),
     e.reopened_at && badge("plain", "Reopened"),
   ]),
-  column("Waiting for", (e) => some([...e.pending_stores, ...e.hold_reasons])),
+  column("Waiting for", (e) =>
+    waitsOnlyForKeptRows(e)
+      ? "kept rows to fall due"
+      : some([...e.pending_stores, ...e.hold_reasons]),
+  ),
   column("Ticket", (e) => e.ticket),
   column("Requested", (e) => relative(e.requested_at)),
   column("Due", due),
@@ -58,6 +62,7 @@ const COLUMNS = [
 /** The due date of a request that is still open. */
 export function due(erasure) {
   if (erasure.state !== "partial" && erasure.state !== "held") return null;
+  if (waitsOnlyForKeptRows(erasure)) return null;
   const overdue = Date.parse(erasure.due_at) < Date.now();
   return [
     relative(erasure.due_at),
@@ -101,12 +106,19 @@ function filterOf({ subject, ticket, state, age }) {
   };
 }
 
+export function waitsOnlyForKeptRows({ pending_stores, retained }) {
+  return pending_stores.length === 0 && retained.length > 0;
+}
+
 function alertNotice(alerts) {
+  const faults = alerts.filter((alert) => alert.fault).length;
+  const sweeps = alerts.length - faults;
   return (
     alerts.length > 0 &&
     notice(
       "bad",
-      `${count(alerts.length, "sweep")} failing repeatedly. `,
+      faults > 0 && `${count(faults, "store fault")} stopping erasures. `,
+      sweeps > 0 && `${count(sweeps, "sweep")} failing repeatedly. `,
       h("a", { href: "#/stores" }, "See the stores"),
     )
   );

@@ -2,6 +2,7 @@ import { chunks, post } from "./api.js";
 import { h, update } from "./dom.js";
 import { count, number, some } from "./format.js";
 import { button } from "./forms.js";
+import { previewDetails } from "./inspection.js";
 import { localList } from "./lists.js";
 import {
   badge,
@@ -35,6 +36,17 @@ const WARNINGS = {
     tone: "warn",
     label: "Not fully counted",
     advice: "A store gave no count, so there may be more rows.",
+  },
+  other_spelling: {
+    tone: "bad",
+    label: "Another spelling",
+    advice: "A store has this id in another spelling, so the erasure would stay partial.",
+  },
+  blocked: { tone: "bad", label: "Blocked", advice: "Other rows would make the sweep fail." },
+  store_fault: {
+    tone: "bad",
+    label: "Store fault",
+    advice: "A store confirms no erasure until its fault is mended.",
   },
   held: {
     tone: "hold",
@@ -84,6 +96,7 @@ export function singlePreview({ stores, warnings, erased, rows }) {
         "An erasure of this subject has been acknowledged already. Asking again leads to it.",
       ),
     table(columns, Object.entries(stores)),
+    previewDetails(stores),
     muted(`${count(rows, "row")} in all, replicas included.`),
   ];
 }

@@ -1,4 +1,5 @@
 import { h, update } from "./dom.js";
+import { faultsCard } from "./inspection.js";
 import { count, moment, number, relative } from "./format.js";
 import { peakOf, plot } from "./plot.js";
 import { storeControls } from "./store-controls.js";
@@ -28,13 +29,15 @@ const ALERT_COLUMNS = [
 export function storesPage({ signal, operator, pulse }) {
   const [alarms, plots, list] = [stack(), h("div", { class: "columns" }), stack()];
   pulse.watch(signal, ({ stores, alerts }, samples) => {
+    const failing = alerts.filter((alert) => !alert.fault);
     const partial = samples.map((s) => [s.atMs, s.counts.partial]);
     update(
       alarms,
-      alerts.length > 0 &&
+      faultsCard(alerts),
+      failing.length > 0 &&
         card(
-          `Sweeps that keep failing (${number(alerts.length)})`,
-          table(ALERT_COLUMNS, alerts.slice(0, ALERTS_SHOWN)),
+          `Sweeps that keep failing (${number(failing.length)})`,
+          table(ALERT_COLUMNS, failing.slice(0, ALERTS_SHOWN)),
         ),
     );
     update(
@@ -78,9 +81,11 @@ function health(store) {
   const quarantined = store.nodes.filter((node) => node.quarantined_since);
   return [
     quarantined.map((node) => badge("bad", `Quarantined: ${node.name}`)),
-    store.backlog > 0
-      ? badge("warn", "◐ Behind")
-      : quarantined.length === 0 && badge("good", "✓ No backlog"),
+    store.state === "faulty"
+      ? badge("bad", "Faulty")
+      : store.backlog > 0
+        ? badge("warn", "◐ Behind")
+        : quarantined.length === 0 && badge("good", "✓ No backlog"),
     store.patrol.open_lapses > 0 && badge("bad", count(store.patrol.open_lapses, "lapse")),
     store.paused && badge("hold", "Paused"),
     store.rows_per_s && badge("plain", `${number(store.rows_per_s)} rows/s`),

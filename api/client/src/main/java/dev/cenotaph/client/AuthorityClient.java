@@ -1,7 +1,5 @@
 package dev.cenotaph.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Generations;
@@ -50,10 +48,12 @@ public final class AuthorityClient {
 
   private final Failover nodes;
   private final Completions completions;
+  private final Completions settlements;
 
   AuthorityClient(Failover nodes) {
     this.nodes = nodes;
-    completions = new Completions(nodes);
+    completions = new Completions(nodes, ErasuresGrpc.getAwaitCompleteMethod());
+    settlements = new Completions(nodes, ErasuresGrpc.getAwaitSettledMethod());
     // Parsing the first status would otherwise load this for 0.1 s on a thread that carries writes.
     var unused = Erasure.getDescriptor();
   }
@@ -142,13 +142,20 @@ public final class AuthorityClient {
   }
 
   /**
-   * Completes once every store has confirmed the erasure. It waits through outages, until the
-   * future is cancelled or timed out. Waits for many ids share their calls. An id that is no
-   * erasure's never completes.
+   * Completes once every store has confirmed the erasure and keeps no row of it. It waits through
+   * outages, until the future is cancelled or timed out. Waits for many ids share their calls. An
+   * id that is no erasure's never completes.
    */
   public CompletableFuture<Void> awaitComplete(long id) {
-    checkArgument(id > 0 && id < Long.MAX_VALUE, "An erasure's id is a positive number");
     return completions.await(id);
+  }
+
+  /**
+   * Like {@link #awaitComplete}, but it does not wait for kept rows to fall due, which can take
+   * years. {@link #erasure} then lists them.
+   */
+  public CompletableFuture<Void> awaitSettled(long id) {
+    return settlements.await(id);
   }
 
   /**

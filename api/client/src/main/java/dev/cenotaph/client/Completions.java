@@ -1,9 +1,12 @@
 package dev.cenotaph.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.AwaitReply;
 import dev.cenotaph.protocol.v1.AwaitRequest;
-import dev.cenotaph.protocol.v1.ErasuresGrpc;
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,14 +24,17 @@ final class Completions {
   private static final int OLD_WAIT_MS = 100;
 
   private final Failover authority;
+  private final MethodDescriptor<AwaitRequest, AwaitReply> method;
   private final Lane newIds = new Lane(MAX_NEW_POLLS, NEW_WAIT_MS);
   private final Lane oldIds = new Lane(1, OLD_WAIT_MS);
 
-  Completions(Failover authority) {
+  Completions(Failover authority, MethodDescriptor<AwaitRequest, AwaitReply> method) {
+    this.method = method;
     this.authority = authority;
   }
 
   CompletableFuture<Void> await(long id) {
+    checkArgument(id > 0 && id < Long.MAX_VALUE, "An erasure's id is a positive number");
     Waiter waiter = new Waiter(id, new CompletableFuture<>());
     newIds.add(List.of(waiter));
     return waiter.complete();
@@ -80,7 +86,7 @@ final class Completions {
       AwaitRequest.Builder request = AwaitRequest.newBuilder().setWaitMs(waitMs);
       waiters.forEach(waiter -> request.addIds(waiter.id()));
       authority
-          .call(ErasuresGrpc.getAwaitCompleteMethod(), request.build(), Duration.ofMillis(waitMs))
+          .call(method, request.build(), Duration.ofMillis(waitMs))
           .whenComplete(
               (reply, failure) -> {
                 if (failure == null) {

@@ -180,6 +180,13 @@ public final class StoreClient {
     return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
   }
 
+  /** A count, with what an erasure would do in each table if the store can tell. Nodes only. */
+  public CompletableFuture<CountReply> preview(String subject) {
+    CountRequest request =
+        CountRequest.newBuilder().setSubject(Ids.subject(subject)).setPreview(true).build();
+    return call(owner(subject), RowsGrpc.getCountMethod(), request);
+  }
+
   /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */
   public CompletableFuture<List<Long>> countEach(int shard, List<String> subjects) {
     CountEachRequest.Builder request = CountEachRequest.newBuilder();

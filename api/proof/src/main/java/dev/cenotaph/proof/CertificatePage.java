@@ -36,7 +36,11 @@ public final class CertificatePage {
   private String whole() {
     text("title", "Certificate of erasure " + certificate.path("erasure_id").asText());
     html.append("<style>\n").append(style()).append("</style></head><body>\n");
-    text("h1", "Certificate of erasure");
+    text(
+        "h1",
+        certificate.path("retained").isEmpty()
+            ? "Certificate of erasure"
+            : "Certificate of partial erasure");
     text("p", words.summary());
     words
         .cautions()
@@ -52,6 +56,9 @@ public final class CertificatePage {
         "First complete at", "first_completed_at",
         "This copy issued at", "issued_at");
     stores();
+    if (!words.coverage().isEmpty()) {
+      list("Tables covered", words.coverage());
+    }
     list("Since the erasure", words.since());
     List<String> backups = words.backups();
     list("Backups", backups.isEmpty() ? List.of("No store reports an older backup.") : backups);
@@ -85,9 +92,13 @@ public final class CertificatePage {
       row(
           "td",
           entry.getKey(),
-          (verified.isObject() && !store.path("count_exact").asBoolean(true) ? "at least " : "")
+          (CertificateWords.answered(store) && !store.path("count_exact").asBoolean(true)
+                  ? "at least "
+                  : "")
               + store.path("rows_removed").asText(),
-          time(verified.path("at"), "NOT CONFIRMED"),
+          time(
+              verified.path("at"),
+              CertificateWords.retains(store) ? "NO: ROWS ARE KEPT" : "NOT CONFIRMED"),
           verified.isObject()
               ? verified.path("node").asText() + ", " + verified.path("incarnation")
               : "",

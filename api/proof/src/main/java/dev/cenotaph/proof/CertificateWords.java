@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** A certificate in plain sentences, for a terminal and for the printable page alike. */
@@ -16,7 +17,10 @@ public record CertificateWords(JsonNode certificate) {
     List<JsonNode> verified =
         stores.stream().filter(store -> store.hasNonNull("verified")).toList();
     // A certificate from 0.1.0 does not say whether its counts are exact.
-    boolean exact = verified.stream().allMatch(store -> store.path("count_exact").asBoolean(true));
+    boolean exact =
+        stores.stream()
+            .filter(CertificateWords::answered)
+            .allMatch(store -> store.path("count_exact").asBoolean(true));
     Set<String> named = new HashSet<>();
     certificate.path("stores").fieldNames().forEachRemaining(named::add);
     certificate.path("unconfirmed_stores").forEach(store -> named.add(store.asText()));
@@ -33,6 +37,17 @@ public record CertificateWords(JsonNode certificate) {
   /** What a reader must not overlook. */
   public List<String> cautions() {
     List<String> cautions = new ArrayList<>();
+    for (JsonNode kept : certificate.path("retained")) {
+      cautions.add(
+          say(
+              "The erasure is PARTIAL: %s keeps %s %s of %s, hidden, until %s. Reason: %s",
+              kept.path("store"),
+              kept.path("rows"),
+              kept.path("rows").asLong() == 1 ? "row" : "rows",
+              kept.path("table"),
+              kept.path("until"),
+              kept.path("why")));
+    }
     if (certificate.path("nothing_found").asBoolean()) {
       cautions.add(
           say(
@@ -44,6 +59,25 @@ public record CertificateWords(JsonNode certificate) {
       cautions.add(say("%s was retired without confirming. Its data is not covered.", store));
     }
     for (Map.Entry<String, JsonNode> store : certificate.path("stores").properties()) {
+      for (JsonNode word : store.getValue().path("other_subjects")) {
+        cautions.add(
+            say(
+                "%s had rows under the id %s, which this erasure did not touch. %s declared at %s that they are someone else's: %s",
+                store.getKey(),
+                word.path("stored_as"),
+                word.path("by"),
+                word.path("at"),
+                word.path("reason")));
+      }
+      for (JsonNode withdrawal : store.getValue().path("withdrawals")) {
+        cautions.add(
+            say(
+                "%s withdrew its confirmation at %s (%s). Confirmed again by: %s.",
+                store.getKey(),
+                withdrawal.path("at"),
+                withdrawal.path("why"),
+                withdrawal.path("verified_again_by").asText("never")));
+      }
       for (JsonNode lapse : store.getValue().path("lapses")) {
         cautions.add(
             say(
@@ -71,8 +105,18 @@ public record CertificateWords(JsonNode certificate) {
       for (JsonNode restore : store.getValue().path("restores_survived")) {
         events.add(
             say(
-                "%s started on older data at %s, and had verified zero again by %s.",
-                store.getKey(), restore.path("noticed_at"), restore.path("verified_again_at")));
+                "%s started on older data at %s, and had verified %s again by %s.",
+                store.getKey(),
+                restore.path("noticed_at"),
+                keptRows(store.getValue()) ? "the erasure" : "zero",
+                restore.path("verified_again_at")));
+      }
+      JsonNode ended = store.getValue().path("retention_ended_at");
+      if (ended.isTextual()) {
+        events.add(
+            say(
+                "%s kept some rows by rule, and had removed the last by %s.",
+                store.getKey(), ended));
       }
       JsonNode retired = store.getValue().path("retired");
       if (retired.isObject()) {
@@ -81,6 +125,51 @@ public record CertificateWords(JsonNode certificate) {
       }
     }
     return events;
+  }
+
+  /** For each store that names its tables, a line for each rule. */
+  public List<String> coverage() {
+    List<String> lines = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> store : certificate.path("stores").properties()) {
+      JsonNode coverage = store.getValue().path("coverage");
+      Map<String, List<String>> byRule = new TreeMap<>();
+      coverage
+          .path("tables")
+          .forEach(
+              table ->
+                  byRule
+                      .computeIfAbsent(table.path("rule").asText(), rule -> new ArrayList<>())
+                      .add(owned(table)));
+      byRule.forEach(
+          (rule, tables) ->
+              lines.add(
+                  say(
+                      "Rule %s in %s, as of %s: %s.",
+                      rule, store.getKey(), coverage.path("as_of"), String.join(", ", tables))));
+    }
+    return lines;
+  }
+
+  private static String owned(JsonNode table) {
+    List<String> ways = new ArrayList<>();
+    if (table.path("direct").asBoolean()) {
+      ways.add("direct");
+    }
+    table.path("via").forEach(parent -> ways.add("via " + parent.asText()));
+    return table.path("table").asText()
+        + (ways.isEmpty() ? "" : " (" + String.join(", ", ways) + ")");
+  }
+
+  static boolean retains(JsonNode store) {
+    return store.path("status").asText().equals("retained");
+  }
+
+  static boolean answered(JsonNode store) {
+    return store.hasNonNull("verified") || retains(store);
+  }
+
+  private static boolean keptRows(JsonNode store) {
+    return retains(store) || store.hasNonNull("retention_ended_at");
   }
 
   public List<String> backups() {

@@ -67,7 +67,7 @@ final class Lapses {
     held = held.plus(lapsed).plus(doubted);
     committed = committed.plus(lapsed).plus(doubted);
     // A scan or a purge that is under way began too early to count for them.
-    witnesses.forEach(witness -> witness.seen = witness.seen.plus(recovered));
+    unsettle(recovered);
     ever = ever.plus(Positions.from(record.getEverLapsed()));
     saga.hold(held);
   }
@@ -131,7 +131,7 @@ final class Lapses {
     held = held.plus(positions);
     ever = ever.plus(positions);
     doubted = doubted.minus(positions);
-    witnesses.forEach(witness -> witness.seen = witness.seen.plus(positions));
+    unsettle(positions);
     Finds.Builder finds = Finds.newBuilder();
     rows.forEach(
         (position, count) ->
@@ -144,6 +144,11 @@ final class Lapses {
           committed = committed.plus(positions);
           then.run();
         });
+  }
+
+  /** Says that no scan or purge that has begun by now counts for these erasures. */
+  void unsettle(Positions positions) {
+    witnesses.forEach(witness -> witness.seen = witness.seen.plus(positions));
   }
 
   /** Hands erasures back to the saga. */

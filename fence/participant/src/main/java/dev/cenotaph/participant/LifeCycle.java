@@ -116,7 +116,11 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         member -> env.link().start(member, request),
         reply -> {
           switch (reply.getStanding()) {
-            case CURRENT -> survey(Positions.from(request.getProgress()), reply);
+            case CURRENT ->
+                new Reminders(parts.tools)
+                    .rewound(
+                        reply.getCustody(),
+                        back -> survey(Positions.from(request.getProgress()).minus(back), reply));
             case SUPERSEDED ->
                 parts.ownership.ifStillHeld(
                     () ->
@@ -203,7 +207,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             lapses,
             env.loops(),
             env.metrics());
-    watch = new Maintenance(post, custody, record.getCustody());
+    watch = new Maintenance(post, saga, custody, record.getCustody());
     parts.divergence.judge(parts.fences.position(), record.getHead());
     parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     parts.barrier.begin(self);
@@ -265,6 +269,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     parts.divergence.tick();
     advance();
     parts.gate.expireOverdue();
+    if (watch != null && inGoodStanding()) {
+      watch.survey();
+    }
     if (condition == Condition.SERVING) {
       requireNonNull(watch).tick(parts.barrier.directives());
     }
@@ -314,7 +321,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (saga != null && saga.quarantined()) {
       return Condition.QUARANTINED;
     }
-    return opened && parts.barrier.passed() > 0 ? Condition.SERVING : Condition.STARTING;
+    return opened && (watch == null || watch.surveyed()) && parts.barrier.passed() > 0
+        ? Condition.SERVING
+        : Condition.STARTING;
   }
 
   private void publish() {

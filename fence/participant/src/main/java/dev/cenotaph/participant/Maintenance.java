@@ -15,19 +15,21 @@ final class Maintenance {
 
   private final MaintenanceContext post;
   private final Rechecks rechecks;
+  private final FaultWatch faults;
   private final @Nullable Duties duties;
   private boolean restoring;
 
-  Maintenance(MaintenanceContext post, @Nullable Custody custody, NodeCustody record) {
+  Maintenance(MaintenanceContext post, Saga saga, @Nullable Custody custody, NodeCustody record) {
     this.post = post;
     post.lapses().adopt(record);
     Worker errands = post.newWorker("watch");
     rechecks = new Rechecks(post, errands);
+    faults = new FaultWatch(post, saga, record);
     duties =
         custody == null
             ? null
             : new Duties(
-                new Patrol(post, custody.scan(), record),
+                new Patrol(post, post.tools().surveyor().guard(custody.scan()), record),
                 new Purging(post, custody.purger(), record),
                 new BackupReports(post, errands, custody.backups(), record.getBackups()));
     restoring = record.hasRestoring();
@@ -41,11 +43,21 @@ final class Maintenance {
   void rejoin(NodeCustody record, Positions withdrawn) {
     post.lapses().adopt(record);
     post.lapses().reportAgain(withdrawn);
+    faults.rejoin(record);
     restoring = record.hasRestoring();
     if (duties != null) {
       duties.purging.rejoin(record);
       duties.backups.rejoin(record.getBackups());
     }
+  }
+
+  /** Also in quarantine, which a fault could otherwise prolong with nobody told. */
+  void survey() {
+    faults.tick();
+  }
+
+  boolean surveyed() {
+    return faults.surveyed();
   }
 
   /** Only while the node serves: before that, rows of confirmed erasures are to be expected. */

@@ -200,8 +200,8 @@ final class Patrol {
   private void failed(Exception error) {
     failures.increment();
     LOG.warn("The patrol failed, and will try again: {}", error.toString());
-    if (error instanceof IllegalArgumentException) {
-      // The bookmark does not fit these files.
+    if (error instanceof IllegalArgumentException || error instanceof StoreFaultException) {
+      // The bookmark does not fit these files, or the pass may have missed a table.
       pass = null;
       nextPassAt = loop.nanos();
     }

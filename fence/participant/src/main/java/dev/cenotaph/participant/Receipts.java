@@ -144,7 +144,8 @@ final class Receipts {
           // After any other answer this incarnation is finished, and sends no more.
           inFlight = reply.getStanding() != Standing.CURRENT;
           if (!inFlight) {
-            confirmed = confirmed.plus(Positions.from(receipt.getVerified())).minus(found(receipt));
+            confirmed =
+                confirmed.plus(Positions.from(receipt.getVerified())).minus(withdrawn(receipt));
             for (int i = 0; i < receipt.getObservationsCount(); i++) {
               observers.remove().run();
             }
@@ -152,6 +153,17 @@ final class Receipts {
           answered.accept(reply.getStanding());
           flush();
         });
+  }
+
+  private static Positions withdrawn(Receipt receipt) {
+    Positions withdrawn = found(receipt);
+    for (Observation seen : receipt.getObservationsList()) {
+      withdrawn =
+          withdrawn
+              .plus(Positions.from(seen.getStuck()))
+              .plus(Positions.from(seen.getFaults().getWithdrawn()));
+    }
+    return withdrawn;
   }
 
   private static Positions found(Receipt receipt) {

@@ -2,8 +2,6 @@ package dev.cenotaph.participant;
 
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.RecheckOrder;
@@ -69,20 +67,20 @@ final class Rechecks {
                   }
                   answer(result.setRows(count.rows));
                 }),
-        error -> answer(result.setError(Receipts.shortened("The check failed: " + error))));
+        error ->
+            answer(
+                result.setError(
+                    Receipts.shortened(
+                        "The check failed: " + StoreFaultException.describe(error)))));
   }
 
   private Count count(long position) throws IOException {
     FenceLog fences = post.fences();
-    Fence tombstone = fences.get(position);
-    String subject = tombstone.getSubject();
+    String subject = fences.get(position).getSubject();
     long generation = fences.generation(subject);
-    // A later erasure's rows are not this one's.
-    long through =
-        generation == tombstone.getGeneration()
-            ? Generations.deadThrough(generation)
-            : tombstone.getGeneration();
-    long rows = post.tools().verifier().count(List.of(new Target(subject, through)))[0];
+
+    long rows = post.tools().verifier().count(List.of(Target.of(fences, position)))[0];
+    post.tools().surveyor().requireSound();
     return new Count(rows, subject, generation);
   }
 

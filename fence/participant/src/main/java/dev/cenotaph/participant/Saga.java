@@ -3,9 +3,11 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +38,9 @@ final class Saga {
 
   /** With this many exceptions the engine itself is failing, and new work waits. */
   private static final int MAX_EXCEPTIONS = 100_000;
+
+  /** After this many, which takes three seconds, one subject no longer keeps a node closed. */
+  private static final int STUCK_AFTER_FAILURES = 6;
 
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final int MAX_DOUBLINGS = 8;
@@ -65,6 +71,7 @@ final class Saga {
   private final SweepPass.Tools tools;
   private final Receipts receipts;
   private final Runnable changed;
+  private final Inspections inspections;
   private final Lane newest;
   private final Lane backlog;
   private final Lane exceptional;
@@ -83,6 +90,15 @@ final class Saga {
 
   private Positions quarantine = Positions.NONE;
   private Positions held = Positions.NONE;
+
+  /** Withdrawn for a fault. No pass that was under way then may confirm them. */
+  private Positions distrusted = Positions.NONE;
+
+  /** The latest repair that everything has been distrusted for. */
+  private long repairedAtMs;
+
+  private int uncommittedWithdrawals;
+  private boolean halted;
   private long savedAt;
   private long takenAt;
   private boolean beganEmpty;
@@ -104,6 +120,7 @@ final class Saga {
     this.receipts = receipts;
     this.changed = changed;
     loop = tools.engineWorker().home();
+    inspections = new Inspections(tools, fences, receipts);
     newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
     backlog = new Lane(new Worker(loops.apply("verify-backlog"), loop));
     exceptional = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
@@ -113,8 +130,10 @@ final class Saga {
   void resume(Positions own, StartReply record) {
     Positions confirmed = Positions.from(record.getConfirmed());
     progress = own;
+    repairedAtMs = RepairMark.in(own);
     taken = own.intersect(confirmed);
-    quarantine = owed(record).minus(own);
+    Positions unfinished = Positions.from(record.getCustody().getRestoring().getRewound());
+    quarantine = owed(record).plus(unfinished).minus(own);
     ownThrough = fences.position();
     takenAt = loop.nanos();
     savedAt = loop.nanos();
@@ -135,6 +154,7 @@ final class Saga {
     taken = taken.minus(progress.minus(confirmed));
     quarantine = quarantine.plus(owed(record).minus(progress));
     receipts.speakAs(self, confirmed);
+    inspections.rejoin();
   }
 
   /** What the node's data must have been swept of before it serves. */
@@ -157,6 +177,88 @@ final class Saga {
     held = held.minus(positions);
     taken = taken.minus(positions);
     ownThrough = fences.position();
+  }
+
+  /** Begins no pass while the store has a fault. */
+  void halt(boolean faulty) {
+    halted = faulty;
+  }
+
+  /**
+   * Forgets that these were ever verified, on disk too, so that a backup taken from now on does not
+   * claim them. They are taken up again once the result has been run and the lanes are idle.
+   */
+  Runnable distrust(Positions positions) {
+    if (positions.isEmpty()) {
+      return () -> {};
+    }
+    distrusted = distrusted.plus(positions);
+    uncommittedWithdrawals++;
+    receipts.withdraw(positions);
+    forgetDistrusted();
+    return () -> uncommittedWithdrawals--;
+  }
+
+  private void forgetDistrusted() {
+    // A lapsed erasure that the progress lacks would put the node in quarantine.
+    progress = progress.minus(distrusted.minus(held));
+    unsaved = unsaved.minus(distrusted);
+    Positions left = progress;
+    tools
+        .commitWorker()
+        .run(
+            () -> tools.engine().commit(left),
+            () -> {},
+            error -> LOG.warn("Cannot save the withdrawal: {}", error.toString()));
+  }
+
+  /** Says whether every distrusted erasure is work to do again. */
+  private boolean retake() {
+    if ((!distrusted.isEmpty() || RepairMark.in(progress) < repairedAtMs)
+        && uncommittedWithdrawals == 0
+        && !newest.busy
+        && !backlog.busy
+        && !exceptional.busy) {
+      progress = RepairMark.with(progress, repairedAtMs);
+      forgetDistrusted();
+      Positions inHand = Sweep.positionsOf(List.copyOf(exceptions)).plus(held.minus(quarantine));
+      taken = taken.minus(distrusted.minus(inHand));
+      ownThrough = fences.position();
+      distrusted = Positions.NONE;
+    }
+    return distrusted.isEmpty() && RepairMark.in(progress) == repairedAtMs;
+  }
+
+  /**
+   * Lets an external store serve without these sweeps, since its fence hides their rows. The
+   * authority must hold none of them confirmed. A built-in store can be reseeded instead.
+   */
+  void excuse(Positions positions) {
+    quarantine = quarantine.minus(excusable().intersect(positions));
+  }
+
+  private Positions excusable() {
+    return identity.store().kind() == StoreKind.EXTERNAL ? quarantine : Positions.NONE;
+  }
+
+  /** Says whether a repair is new to this data. If so, the caller must distrust everything. */
+  boolean noteRepair(long atMs) {
+    boolean fresh = atMs > repairedAtMs;
+    repairedAtMs = Math.max(repairedAtMs, atMs);
+    return fresh;
+  }
+
+  Positions quarantine() {
+    return quarantine;
+  }
+
+  /** All that is confirmed, or could be by a pass that is under way. */
+  Positions everTaken() {
+    return taken.plus(RepairMark.without(progress)).plus(receipts.confirmed());
+  }
+
+  Inspections inspections() {
+    return inspections;
   }
 
   /** Looks at fences that have just been appended. */
@@ -184,7 +286,11 @@ final class Saga {
     if (tools.brakes().obey(directives, quarantined())) {
       hurry();
     }
-    if (receipts.congested() || (tools.brakes().paused() && !quarantined())) {
+    inspections.obey(directives.getOtherSubjectsList());
+    if (halted
+        || !retake()
+        || receipts.congested()
+        || (tools.brakes().paused() && !quarantined())) {
       return;
     }
     if (beganEmpty) {
@@ -198,7 +304,7 @@ final class Saga {
         take(newest, todo().highest(NEWEST_BATCH));
       }
       if (!backlog.busy && todo().size() > NEWEST_BATCH) {
-        take(backlog, todo().lowest(BACKLOG_BATCH));
+        take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
       }
     }
     if (!exceptional.busy && isDue(exceptions.peek())) {
@@ -209,7 +315,7 @@ final class Saga {
       run(exceptional, due, Positions.NONE);
     }
     if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
-      save(List.of(), () -> {});
+      save(List.of(), Inspections.Result.NONE, () -> {});
     }
   }
 
@@ -274,32 +380,33 @@ final class Saga {
           lane.busy = false;
           changed.run();
         };
-    Runnable settle =
-        () -> {
+    Consumer<Inspections.Result> settle =
+        found -> {
           progress = progress.plus(nothingToDo);
           unsaved = unsaved.plus(nothingToDo);
           quarantine = quarantine.minus(nothingToDo);
-          settle(sweeps, idle);
+          settle(sweeps, found, idle);
         };
     if (sweeps.isEmpty()) {
-      settle.run();
+      settle.accept(Inspections.Result.NONE);
     } else {
-      new SweepPass(tools, lane.worker, sweeps, () -> progress, settle).start();
+      Runnable inspect = () -> inspections.inspect(sweeps, lane.worker, progress, settle);
+      new SweepPass(tools, lane.worker, sweeps, () -> progress, inspect).start();
     }
   }
 
-  private void settle(List<Sweep> sweeps, Runnable then) {
+  private void settle(List<Sweep> sweeps, Inspections.Result found, Runnable then) {
     sweeps.forEach(sweep -> receipts.removed(sweep.position, sweep.rowsRemoved));
     retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
     List<Sweep> verified = sweeps.stream().filter(Sweep::verifiable).toList();
     if (verified.isEmpty()) {
-      then.run();
+      found.report(then);
     } else {
-      save(verified, then);
+      save(verified, found, then);
     }
   }
 
-  private void save(List<Sweep> verified, Runnable then) {
+  private void save(List<Sweep> verified, Inspections.Result found, Runnable then) {
     Positions swept = Sweep.positionsOf(verified);
     Positions riders = unsaved;
     unsaved = Positions.NONE;
@@ -311,10 +418,15 @@ final class Saga {
         .run(
             () -> tools.engine().commit(saving),
             () -> {
-              quarantine = quarantine.minus(swept);
-              receipts.verified(swept.plus(riders).minus(held));
-              receipts.flush();
-              then.run();
+              receipts.verified(swept.plus(riders).minus(held).minus(distrusted));
+              found.report(
+                  () -> {
+                    // Not sooner, since the restore may have brought back kept rows that the
+                    // authority must hear of.
+                    quarantine = quarantine.minus(swept);
+                    receipts.flush();
+                    then.run();
+                  });
             },
             error -> {
               unsaved = unsaved.plus(riders);
@@ -327,6 +439,7 @@ final class Saga {
   /** A huge subject goes to the back of the line, and a failing one backs off as well. */
   private void retryLater(List<Sweep> sweeps) {
     Sweep worthLogging = null;
+    List<Sweep> stuck = new ArrayList<>();
     for (Sweep sweep : sweeps) {
       sweep.dueAt = loop.nanos();
       if (sweep.error != null) {
@@ -336,7 +449,10 @@ final class Saga {
         receipts.failed(sweep.position, sweep.error, loop.epochMillis() + backoff.toMillis());
         worthLogging = Integer.bitCount(++sweep.failures) == 1 ? sweep : worthLogging;
       }
-      exceptions.add(sweep);
+      (isStuck(sweep) ? stuck : exceptions).add(sweep);
+    }
+    if (!stuck.isEmpty()) {
+      withdraw(stuck);
     }
     if (worthLogging != null) {
       LOG.warn(
@@ -348,5 +464,27 @@ final class Saga {
     if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
       receipts.flush();
     }
+  }
+
+  private boolean isStuck(Sweep sweep) {
+    return sweep.error != null
+        && sweep.failures >= STUCK_AFTER_FAILURES
+        && (excusable().contains(sweep.position) || receipts.confirmed().contains(sweep.position));
+  }
+
+  /**
+   * Makes them partial again, like any erasure that is still to be swept, whose rows the fence
+   * hides. They rest until that is committed, or a confirmation could overtake it.
+   */
+  private void withdraw(List<Sweep> stuck) {
+    Positions positions = Sweep.positionsOf(stuck);
+    uncommittedWithdrawals++;
+    receipts.observe(
+        Observation.newBuilder().setStuck(positions.toMessage()),
+        () -> {
+          uncommittedWithdrawals--;
+          excuse(halted ? Positions.NONE : positions);
+          exceptions.addAll(stuck);
+        });
   }
 }

@@ -20,6 +20,9 @@ final class Sweep {
   boolean claimsDone;
   @Nullable String error;
 
+  /** By the store's clock, just before the sweep. 0 unless the store has an {@link Inspector}. */
+  long sweptAtMs;
+
   /** Passes that have failed in a row, and when the next is due. */
   int failures;
 

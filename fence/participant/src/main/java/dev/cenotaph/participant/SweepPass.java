@@ -28,12 +28,13 @@ final class SweepPass {
       Worker engineWorker,
       Worker commitWorker,
       Verifier verifier,
+      Surveyor surveyor,
       Drain drain,
       Pace pace,
       Brakes brakes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
-  private record Swept(long[] removed, long nanos) {}
+  private record Swept(long[] removed, long nanos, long atMs) {}
 
   private final Tools tools;
   private final Worker verifyWorker;
@@ -85,9 +86,11 @@ final class SweepPass {
             Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size()), part.size());
     tools.engineWorker.call(
         () -> {
+          // A sweep could cut the only link to an unclassified table's rows, or feed a copy.
+          long atMs = tools.surveyor.requireSound().getNowMs();
           long began = loop.nanos();
           long[] removed = checked(tools.engine.sweep(targets(part), limit), part);
-          return new Swept(removed, loop.nanos() - began);
+          return new Swept(removed, loop.nanos() - began, atMs);
         },
         swept -> {
           long[] removed = swept.removed;
@@ -95,6 +98,7 @@ final class SweepPass {
           for (int i = 0; i < removed.length; i++) {
             part.get(i).rowsRemoved = removed[i];
             part.get(i).claimsDone = removed[i] < limit;
+            part.get(i).sweptAtMs = swept.atMs;
           }
           if (!part.stream().allMatch(Sweep::verifiable)) {
             loop.schedule(tools.pace.restAfterChunk(swept.nanos), this::sweepNext);
@@ -105,7 +109,7 @@ final class SweepPass {
           }
         },
         error -> {
-          halve(part, "The sweep failed: " + error);
+          halve(part, "The sweep failed: " + StoreFaultException.describe(error));
           sweepNext();
         });
   }

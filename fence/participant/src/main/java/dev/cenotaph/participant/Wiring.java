@@ -74,6 +74,7 @@ final class Wiring {
     Worker engineWorker = new Worker(env.engineLoop(), loop);
     ownership = new StoreOwnership(storage.engine(), engineWorker);
     follower = new FenceFollower(loop, link, fences, identity.node(), contact::heard);
+    Surveyor surveyor = new Surveyor(storage.verifier());
     tools =
         new SweepPass.Tools(
             storage.engine(),
@@ -81,7 +82,8 @@ final class Wiring {
             storage.engine().commitsAside()
                 ? new Worker(env.loops().apply("commit"), loop)
                 : engineWorker,
-            storage.verifier(),
+            surveyor.verifier(),
+            surveyor,
             drain,
             pace,
             new Brakes(loop, identity.store().shards()));

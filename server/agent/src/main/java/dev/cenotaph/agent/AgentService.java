@@ -52,6 +52,11 @@ final class AgentService extends RowsGrpc.RowsImplBase {
 
   @Override
   public void count(CountRequest request, StreamObserver<CountReply> client) {
+    if (request.getPreview()) {
+      Callers.require(Role.NODE);
+      answer(client, reads.preview(request.getSubject()), List::of);
+      return;
+    }
     Callers.require(Role.values());
     answer(
         client,

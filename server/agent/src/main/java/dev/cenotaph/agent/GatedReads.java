@@ -6,15 +6,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Mirror;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -61,6 +65,11 @@ final class GatedReads implements Closeable {
           RowPage page =
               now.store()
                   .list(subject, cursors.open(cursor), limit == 0 ? Limits.PAGE_ROWS : limit);
+          List<StoreFault> faults = faults(now.store());
+          if (!faults.isEmpty()) {
+            // The export would lack rows, or could hold erased ones.
+            throw new StoreFaultException(faults);
+          }
           if (filter.deadThrough(subject) == Long.MAX_VALUE) {
             return RowPage.getDefaultInstance();
           }
@@ -82,6 +91,27 @@ final class GatedReads implements Closeable {
   CompletableFuture<Long> count(String subject) {
     List<Target> all = List.of(new Target(subject, Long.MAX_VALUE));
     return read(subject, (now, filter) -> now.store().verifier().count(all)[0]);
+  }
+
+  CompletableFuture<CountReply> preview(String subject) {
+    List<Target> all = List.of(new Target(subject, Long.MAX_VALUE));
+    return read(
+        subject,
+        (now, filter) -> {
+          ExternalStore store = now.store();
+          CountReply.Builder reply =
+              CountReply.newBuilder().setRows(store.verifier().count(all)[0]);
+          if (store.verifier() instanceof Inspector inspector) {
+            reply.setPreview(inspector.preview(subject)).addAllFaults(faults(store));
+          }
+          return reply.build();
+        });
+  }
+
+  private static List<StoreFault> faults(ExternalStore store) throws IOException {
+    return store.verifier() instanceof Inspector inspector
+        ? inspector.survey().getFaultsList()
+        : List.of();
   }
 
   /** Completes once the store itself holds every erasure acknowledged before the call. */

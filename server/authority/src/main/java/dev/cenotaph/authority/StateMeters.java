@@ -18,6 +18,11 @@ final class StateMeters {
 
   static void bind(StateSource state, MeterRegistry meters) {
     StateMeters all = new StateMeters(state, meters);
+    FaultMeters.bind(state, meters);
+    all.gauge(
+        "cenotaph.erasures.retained",
+        "Erasures of which a store keeps rows that are not yet due",
+        view -> view.catalog().retainedCount());
     all.gauge(
         "cenotaph.fence.position",
         "Entries of the fence log that this node has applied",
@@ -28,7 +33,7 @@ final class StateMeters {
         View::lapseCount);
     all.gauge(
         "cenotaph.alerts.open",
-        "Erasures that keep failing on a node",
+        "Erasures that keep failing on a node, and faults of stores",
         view -> view.controls().saved().getAlertsCount());
     all.gauge(
         "cenotaph.holds.active",

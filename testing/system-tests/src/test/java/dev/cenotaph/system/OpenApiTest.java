@@ -84,8 +84,11 @@ class OpenApiTest {
     eraseAndProve();
     holdAndCancel();
     administer();
-    // These two succeed only after a lost log, and for a store laid out by the command line.
-    assertThat(api.neverSucceeded()).containsExactly("POST /v1/accept-loss", "POST /v1/stores");
+    // These need a lost log, a store that has ids in other spellings, and one laid out by the
+    // command line.
+    assertThat(api.neverSucceeded())
+        .containsExactly(
+            "POST /v1/accept-loss", "POST /v1/erasures/{id}/other-subjects", "POST /v1/stores");
   }
 
   private void useStores() {

@@ -14,6 +14,7 @@ import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
 import dev.cenotaph.cli.controls.HoldCommands;
+import dev.cenotaph.cli.controls.OtherSubjectCommand;
 import dev.cenotaph.cli.controls.RetryCommand;
 import dev.cenotaph.cli.controls.StoreCommands;
 import dev.cenotaph.cli.controls.TokenCommands;
@@ -57,7 +58,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "3:An erasure was still partial when the wait ended, or a recheck was not clean",
       "4:Refused by the cluster, or not confirmed at the prompt",
       "5:The cluster did not answer; asking again is safe",
-      "6:A request is saved but not erased, because of a legal hold"
+      "6:A request is saved but not erased, because of a legal hold",
+      "7:An erasure has done all that it may for now, and a store keeps some rows until they fall due"
     },
     footer = {
       "%nExamples:",
@@ -88,6 +90,7 @@ public final class Cenotaph {
           ErasuresCommand.class,
           CancelCommand.class,
           RetryCommand.class,
+          OtherSubjectCommand.class,
           AlertsCommand.class,
           HoldCommands.class,
           StoreCommands.class,

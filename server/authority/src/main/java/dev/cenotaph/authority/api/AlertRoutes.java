@@ -7,6 +7,8 @@ import dev.cenotaph.authority.state.v1.Alert;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import io.javalin.http.Context;
 import java.util.List;
@@ -19,14 +21,15 @@ final class AlertRoutes {
   record AlertView(
       String id,
       String type,
-      String erasureId,
-      String subject,
+      @Nullable String erasureId,
+      @Nullable String subject,
       String store,
       String node,
       int attempts,
       String lastError,
       @Nullable String retryAt,
-      @Nullable String raisedAt) {}
+      @Nullable String raisedAt,
+      @Nullable FaultView fault) {}
 
   AlertRoutes(Controls controls) {
     this.controls = controls;
@@ -48,6 +51,9 @@ final class AlertRoutes {
   }
 
   private static AlertView describe(View view, Alert alert) {
+    if (alert.hasFault()) {
+      return describeFault(view, alert);
+    }
     StoreProgress none = StoreProgress.getDefaultInstance();
     StoreProgress progress =
         view.erasure(alert.getErasureId())
@@ -63,6 +69,28 @@ final class AlertRoutes {
         progress.getAttempts(),
         progress.getLastError(),
         Calls.time(progress.getRetryAtMs()),
-        Calls.time(alert.getRaisedAtMs()));
+        Calls.time(alert.getRaisedAtMs()),
+        null);
+  }
+
+  /** Gives the fault's latest details, which may be newer than the alert. */
+  private static AlertView describeFault(View view, Alert alert) {
+    StoreFault fault =
+        view.faults(alert.getNode()).stream()
+            .filter(now -> StoreFaults.same(now, alert.getFault()))
+            .findFirst()
+            .orElse(alert.getFault());
+    return new AlertView(
+        Long.toString(alert.getNumber()),
+        "store_fault",
+        null,
+        null,
+        alert.getStore(),
+        alert.getNode(),
+        0,
+        (StoreFaults.sentence(List.of(fault)) + ". " + fault.getDetail()).strip(),
+        null,
+        Calls.time(alert.getRaisedAtMs()),
+        FaultView.of(fault));
   }
 }

@@ -6,14 +6,17 @@ import com.google.common.primitives.Ints;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Custodian;
+import dev.cenotaph.authority.state.Leftover;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Aftermath;
+import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.RecheckResult;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -32,22 +35,30 @@ final class CustodyRoutes {
 
   record RecheckView(String subject, String erasureId, boolean clean, Map<String, Result> stores) {}
 
-  /** A store's count, or why there is none. */
+  /** A store's count, or why there is none. {@code rows} includes those that are kept. */
   record Result(
       @Nullable Long rows,
+      long rowsKept,
       @Nullable String checkedAt,
       @Nullable String node,
       @Nullable String error) {
-    static final Result LATE = new Result(null, null, null, "No answer in time");
+    static final Result LATE = new Result(null, 0, null, null, "No answer in time");
 
     static Result of(Aftermath store) {
       RecheckResult result = store.getRecheck().getResult();
-      boolean failed = !result.getError().isEmpty();
+      Leftovers left = store.getAccount().getLeftovers();
+      List<String> spellings = Leftover.undeclared(left);
+      String error =
+          spellings.isEmpty()
+              ? result.getError()
+              : "The store has this id as " + String.join(", ", spellings);
+      boolean failed = !error.isEmpty();
       return new Result(
-          failed ? null : result.getRows(),
+          failed ? null : result.getRows() + Leftover.keptRows(left),
+          Leftover.keptRows(left),
           Calls.time(store.getRecheck().getAtMs()),
           store.getNode(),
-          failed ? result.getError() : null);
+          failed ? error : null);
     }
   }
 

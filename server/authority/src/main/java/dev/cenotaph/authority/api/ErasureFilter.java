@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What a list of erasures is narrowed to. An empty text, or a null state, matches all.
  *
  * @param ids the erasures asked for by id, or null
+ * @param retained whether they must, or must not, wait only for kept rows; null for either
  * @param sinceMs the earliest time of request
  * @param untilMs the first time that is too late
  */
@@ -28,6 +29,7 @@ record ErasureFilter(
     String ticket,
     @Nullable Positions ids,
     boolean atRisk,
+    @Nullable Boolean retained,
     long sinceMs,
     long untilMs) {
   private static final Pattern ID_RANGE = Pattern.compile("([0-9]{1,18})(?:-([0-9]{1,18}))?");
@@ -40,18 +42,21 @@ record ErasureFilter(
         "ticket",
         "ids",
         "at_risk",
+        "retained",
         "older_than_s",
         "newer_than_s",
         "cursor",
         "limit");
     String state = parameter(context, "state", "partial|complete|held|cancelled", "a state");
     String ticket = parameter(context, "ticket", "\\P{Cntrl}+", "a ticket, percent-encoded");
+    String retained = parameter(context, "retained", "true|false", "a truth value");
     return new ErasureFilter(
         state.isEmpty() ? null : State.valueOf(state.toUpperCase(Locale.ROOT)),
         Calls.subjectFilter(context),
         ticket,
         ids(context),
         parameter(context, "at_risk", "true|false", "a truth value").equals("true"),
+        retained.isEmpty() ? null : Boolean.valueOf(retained),
         ago(context, "newer_than_s", Long.MIN_VALUE),
         ago(context, "older_than_s", Long.MAX_VALUE));
   }
@@ -72,8 +77,11 @@ record ErasureFilter(
     return ticket.isEmpty() ? numbers : numbers.intersect(book.requestsUnder(ticket));
   }
 
-  /** The positions, up to one, that may match. The ticket is not yet taken into account. */
-  Positions positions(Catalog catalog, long through) {
+  /**
+   * The positions, up to one, that may match. The ticket is not yet taken into account. Only the
+   * highest {@code most} and the one after them are sure to be there.
+   */
+  Positions positions(Catalog catalog, long through, int most) {
     if (!allows(State.PARTIAL) && !allows(State.COMPLETE)) {
       return Positions.NONE;
     }
@@ -86,14 +94,27 @@ record ErasureFilter(
     if (state == State.COMPLETE) {
       return positions.minus(catalog.unconfirmed().byStores());
     }
-    return state == State.PARTIAL || atRisk ? positions.intersect(catalog.unsettled()) : positions;
+    if (atRisk || (state == State.PARTIAL && Boolean.FALSE.equals(retained))) {
+      return positions.intersect(catalog.unsettled());
+    }
+    boolean onlyRetained = Boolean.TRUE.equals(retained);
+    // A subject, a ticket or ids leave few enough to look at one by one.
+    if ((state != State.PARTIAL && !onlyRetained)
+        || !subject.isEmpty()
+        || !ticket.isEmpty()
+        || ids != null) {
+      return positions;
+    }
+    Positions kept = catalog.retained(positions.lowest(1).last(), positions.last(), most + 1);
+    return positions.intersect(onlyRetained ? kept : kept.plus(catalog.unsettled()));
   }
 
-  boolean matches(State actual, long requestedAtMs, long dueAtMs) {
+  boolean matches(State actual, boolean onlyKeptRows, long requestedAtMs, long dueAtMs) {
     return allows(actual)
         && requestedAtMs >= sinceMs
         && requestedAtMs < untilMs
-        && (!atRisk || actual.atRisk(dueAtMs));
+        && (retained == null || retained == onlyKeptRows)
+        && (!atRisk || (!onlyKeptRows && actual.atRisk(dueAtMs)));
   }
 
   private boolean allows(State wanted) {

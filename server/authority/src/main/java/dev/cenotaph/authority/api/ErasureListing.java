@@ -50,9 +50,12 @@ final class ErasureListing {
       List<String> holdReasons,
       List<String> unconfirmedStores,
       boolean nothingFound,
-      @Nullable String reopenedAt) {}
+      @Nullable String reopenedAt,
+      List<RetainedView> retained) {}
 
-  record Counts(long partial, long complete, long held, long cancelled, long atRisk) {}
+  /** {@code retained} are those of the partial ones that wait only for kept rows. */
+  record Counts(
+      long partial, long complete, long held, long cancelled, long atRisk, long retained) {}
 
   /** What is left to list, and what has been found. */
   private record Search(long request, long position, List<Item> items) {
@@ -95,15 +98,17 @@ final class ErasureListing {
     long nowMs = System.currentTimeMillis();
     PartialCensus.Tally partial = census.count(this::readState, nowMs);
     long erasures = read(view -> view.catalog().count());
+    long retained = Math.max(0, read(view -> view.catalog().retainedCount()) - partial.retained());
     HoldBook.Numbers requests = read(view -> view.controls().holds().numbers());
     Bodies.write(
         context,
         new Counts(
-            partial.partial(),
-            erasures - partial.partial(),
+            partial.partial() + retained,
+            erasures - partial.partial() - retained,
             requests.waiting().size(),
             requests.cancelled().size(),
-            partial.atRisk() + requestsAtRisk(requests.waiting(), nowMs)));
+            partial.atRisk() + requestsAtRisk(requests.waiting(), nowMs),
+            retained));
   }
 
   private long requestsAtRisk(Positions waiting, long nowMs) {
@@ -130,7 +135,7 @@ final class ErasureListing {
     long[] numbers = left.highest(STRETCH).stream().toArray();
     for (int i = numbers.length - 1; i >= 0 && items.size() < wanted; i--) {
       HeldRequest request = book.request(numbers[i]).orElseThrow();
-      if (filter.matches(State.of(request), request.getAtMs(), request.getDueAtMs())) {
+      if (filter.matches(State.of(request), false, request.getAtMs(), request.getDueAtMs())) {
         items.add(item(request, book));
       }
       next = numbers[i] - 1;
@@ -140,7 +145,7 @@ final class ErasureListing {
 
   private static Search erasures(
       Catalog catalog, ErasureFilter filter, long through, int wanted, int most) {
-    Positions left = filter.positions(catalog, through);
+    Positions left = filter.positions(catalog, through, most);
     Positions stretch =
         filter.ticket().isEmpty()
             ? left.highest(most)
@@ -148,36 +153,40 @@ final class ErasureListing {
     long next = stretch.size() < most ? 0 : stretch.lowest(1).last() - 1;
     List<Item> items = new ArrayList<>();
     for (Entry entry : Lists.reverse(catalog.entries(stretch.intersect(left)))) {
-      State state = State.of(catalog.isComplete(entry));
-      if (filter.matches(state, entry.intent().getAtMs(), Terms.dueAtMs(entry.intent()))) {
+      boolean pending = !catalog.isComplete(entry);
+      boolean retained = !pending && catalog.isRetained(entry.id());
+      State state = pending || retained ? State.PARTIAL : State.COMPLETE;
+      if (filter.matches(
+          state, retained, entry.intent().getAtMs(), Terms.dueAtMs(entry.intent()))) {
         if (items.size() == wanted) {
           next = entry.id();
           break;
         }
-        items.add(item(entry, state, catalog));
+        items.add(item(entry, catalog));
       }
     }
     return new Search(0, left.intersect(Positions.range(1, next)).last(), items);
   }
 
-  private static Item item(Entry entry, State state, Catalog catalog) {
+  private static Item item(Entry entry, Catalog catalog) {
     long dueAtMs = Terms.dueAtMs(entry.intent());
     Erasure erasure = catalog.summary(entry);
     return new Item(
         Long.toString(entry.id()),
         entry.subject(),
         entry.generation(),
-        state,
+        State.of(erasure),
         erasure.getPendingStoresList(),
         entry.intent().getBy(),
         Calls.time(entry.intent().getAtMs()),
         Strings.emptyToNull(entry.intent().getTicket()),
         Calls.time(dueAtMs),
-        state.atRisk(dueAtMs),
+        ErasureView.atRisk(erasure, entry.intent()),
         List.of(),
         erasure.getUnconfirmedStoresList(),
         erasure.getNothingFound(),
-        Calls.time(erasure.getReopenedAtMs()));
+        Calls.time(erasure.getReopenedAtMs()),
+        RetainedView.of(erasure));
   }
 
   private static Item item(HeldRequest request, HoldBook book) {
@@ -198,7 +207,8 @@ final class ErasureListing {
             : List.of(),
         List.of(),
         false,
-        null);
+        null,
+        List.of());
   }
 
   private static long lastRequest(View view) {

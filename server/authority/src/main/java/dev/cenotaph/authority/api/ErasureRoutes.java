@@ -2,7 +2,6 @@ package dev.cenotaph.authority.api;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
-import dev.cenotaph.authority.api.ErasureView.State;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
@@ -80,6 +79,7 @@ final class ErasureRoutes {
         "/v1/erasures/{id}", context -> Bodies.write(context, named(context)), Calls.READERS);
     routes.post("/v1/erasures/{id}/cancel", this::cancel, Role.OPERATOR);
     routes.post("/v1/erasures/{id}/retry", this::retry, Role.OPERATOR);
+    new SpellingRoute(authority).addTo(routes);
   }
 
   private void erase(Context context) throws IOException {
@@ -138,8 +138,8 @@ final class ErasureRoutes {
 
   private void retry(Context context) {
     ErasureView erasure = named(context);
-    if (erasure.state() != State.PARTIAL) {
-      throw new Problem(409, "Only a partial erasure has anything to retry");
+    if (erasure.pendingStores().isEmpty()) {
+      throw new Problem(409, "Only an erasure that waits for a store has anything to retry");
     }
     for (String store : erasure.pendingStores()) {
       SweepControl.Builder retry = SweepControl.newBuilder().setStore(store).setRetry(true);

@@ -45,7 +45,8 @@ record ErasureView(
     List<String> unconfirmedStores,
     boolean nothingFound,
     @Nullable String reopenedAt,
-    @Nullable String reopenedBy) {
+    @Nullable String reopenedBy,
+    List<RetainedView> retained) {
 
   enum State {
     @JsonProperty("partial")
@@ -57,8 +58,8 @@ record ErasureView(
     @JsonProperty("cancelled")
     CANCELLED;
 
-    static State of(boolean complete) {
-      return complete ? COMPLETE : PARTIAL;
+    static State of(Erasure erasure) {
+      return erasure.getPendingStoresCount() + erasure.getRetainedCount() == 0 ? COMPLETE : PARTIAL;
     }
 
     static State of(HeldRequest request) {
@@ -80,7 +81,9 @@ record ErasureView(
       @Nullable String verifiedAt,
       @Nullable String purgedAt,
       int lapses,
-      boolean retired) {}
+      boolean retired,
+      long rowsKept,
+      List<String> storedAs) {}
 
   /** Takes either kind of id. That of a held request leads to its erasure once it has started. */
   static Optional<ErasureView> find(View view, String id) {
@@ -99,6 +102,11 @@ record ErasureView(
                     : find(view, request.getErasureId()));
   }
 
+  /** One that waits only for kept rows has done all that it may, and so is never late. */
+  static boolean atRisk(Erasure erasure, Intent intent) {
+    return erasure.getPendingStoresCount() > 0 && State.PARTIAL.atRisk(Terms.dueAtMs(intent));
+  }
+
   static long requestNumber(String requestId) {
     return Long.parseLong(requestId.substring(1));
   }
@@ -111,7 +119,7 @@ record ErasureView(
   private static ErasureView of(Erasure erasure, Intent intent) {
     Map<String, Progress> stores = new TreeMap<>();
     erasure.getStoresMap().forEach((name, progress) -> stores.put(name, progress(progress)));
-    State state = State.of(erasure.getPendingStoresCount() == 0);
+    State state = State.of(erasure);
     return new ErasureView(
         Long.toString(erasure.getId()),
         erasure.getSubject(),
@@ -123,7 +131,7 @@ record ErasureView(
         Calls.time(erasure.getRequestedAtMs()),
         Strings.emptyToNull(intent.getTicket()),
         Calls.time(Terms.dueAtMs(intent)),
-        state.atRisk(Terms.dueAtMs(intent)),
+        atRisk(erasure, intent),
         intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),
         List.of(),
         null,
@@ -132,7 +140,8 @@ record ErasureView(
         erasure.getUnconfirmedStoresList(),
         erasure.getNothingFound(),
         Calls.time(erasure.getReopenedAtMs()),
-        Strings.emptyToNull(erasure.getReopenedBy()));
+        Strings.emptyToNull(erasure.getReopenedBy()),
+        RetainedView.of(erasure));
   }
 
   private static ErasureView of(HeldRequest request, HoldBook book) {
@@ -160,7 +169,8 @@ record ErasureView(
         List.of(),
         false,
         null,
-        null);
+        null,
+        List.of());
   }
 
   private static Progress progress(StoreProgress store) {
@@ -173,6 +183,8 @@ record ErasureView(
         Calls.time(store.getVerifiedAtMs()),
         Calls.time(store.getPurgedAtMs()),
         store.getLapses(),
-        store.getRetired());
+        store.getRetired(),
+        store.getRowsKept(),
+        store.getStoredAsList());
   }
 }

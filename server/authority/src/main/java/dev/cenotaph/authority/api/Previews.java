@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.SubjectState;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class Previews {
   private static final int SUBJECTS_PER_CALL = 1000;
   private static final int SUBJECTS_AT_ONCE = 32;
   private static final long LARGE_ROWS = 10_000;
-  private static final Count LATE = new Count(null, "No answer in time");
+  private static final Count LATE = Count.failed("No answer in time");
 
   private final Controls controls;
   private final RegisteredStores stores;
@@ -45,8 +46,26 @@ final class Previews {
       Map<String, Count> stores,
       List<String> warnings) {}
 
-  /** A store's rows, or why it could not count them. */
-  record Count(@Nullable Long rows, @Nullable String error) {
+  /** A store's rows, or why it could not count them. Only some stores can fill the lists. */
+  record Count(
+      @Nullable Long rows,
+      @Nullable String error,
+      List<TablePreviewView> tables,
+      List<String> storedAs,
+      List<FaultView> faults) {
+    static Count failed(String error) {
+      return new Count(null, error, List.of(), List.of(), List.of());
+    }
+
+    static Count of(CountReply reply) {
+      return new Count(
+          reply.getRows(),
+          null,
+          reply.getPreview().getTablesList().stream().map(TablePreviewView::of).toList(),
+          reply.getPreview().getStoredAsList(),
+          FaultView.of(reply.getFaultsList()));
+    }
+
     boolean some() {
       return rows != null && rows > 0;
     }
@@ -97,6 +116,9 @@ final class Previews {
         && counts.stream().anyMatch(count -> count.rows != null)) {
       warnings.add("not_found");
     }
+    if (counts.stream().anyMatch(count -> !count.storedAs.isEmpty())) {
+      warnings.add("other_spelling");
+    }
     return warnings;
   }
 
@@ -130,9 +152,9 @@ final class Previews {
     return silent.contains(store)
         ? CompletableFuture.completedFuture(LATE)
         : stores
-            .ask(store, client -> client.count(subject))
-            .thenApply(rows -> new Count(rows, null))
-            .exceptionally(failure -> new Count(null, RegisteredStores.explain(failure)))
+            .ask(store, client -> client.preview(subject))
+            .thenApply(Count::of)
+            .exceptionally(failure -> Count.failed(RegisteredStores.explain(failure)))
             .completeOnTimeout(LATE, COUNT_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
@@ -143,6 +165,14 @@ final class Previews {
     List<String> warnings = doubts(counts.values(), !state.getErased());
     if (rows >= LARGE_ROWS) {
       warnings.add("large");
+    }
+    if (counts.values().stream()
+        .flatMap(count -> count.tables.stream())
+        .anyMatch(table -> table.blocking() > 0)) {
+      warnings.add("blocked");
+    }
+    if (counts.values().stream().anyMatch(count -> !count.faults.isEmpty())) {
+      warnings.add("store_fault");
     }
     if (held) {
       warnings.add("held");

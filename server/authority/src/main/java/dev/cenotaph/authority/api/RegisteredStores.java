@@ -43,6 +43,7 @@ final class RegisteredStores {
       @Nullable String lastReceiptAt,
       @Nullable String lastPurgeAt,
       @Nullable String quarantinedSince,
+      List<FaultView> faults,
       PatrolView patrol) {}
 
   RegisteredStores(Authority authority, StoreDirectory directory) {
@@ -111,14 +112,16 @@ final class RegisteredStores {
                         Calls.time(node.lastReceiptAtMs()),
                         Calls.time(node.custody().getLastPurgeAtMs()),
                         Calls.time(node.custody().getRestoring().getNoticedAtMs()),
+                        FaultView.of(node.custody().getFaultsList()),
                         PatrolView.of(List.of(node.custody()))))
             .toList();
     long backlog = nodes.stream().mapToLong(NodeView::backlog).max().orElse(0);
     StoreStatus.Decision retired = store.retired();
+    boolean faulty = nodes.stream().anyMatch(node -> !node.faults.isEmpty());
     return new StoreView(
         store.name(),
         spec(store.name()).map(StoreSpec::kind).orElse(null),
-        retired != null ? "retired" : backlog > 0 ? "behind" : "current",
+        retired != null ? "retired" : faulty ? "faulty" : backlog > 0 ? "behind" : "current",
         directives.getPaused(),
         directives.getRowsPerS() == 0 ? null : directives.getRowsPerS(),
         backlog,

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.proof;
 
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.api.RetainedView;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.http.Problem;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers what a complete erasure's certificate states, as of now. */
+/** Gathers what the certificate of an erasure that waits for no store states, as of now. */
 record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledgements) {
   private static final String BACKUPS_NOTE =
       "The backups listed may hold the subject's data until they expire. Nothing is claimed of"
@@ -25,6 +26,7 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
    *
    * @param unconfirmedStores stores that were retired without confirming, before or after the
    *     request, of whose data nothing is known
+   * @param state partial while any rows are retained, and otherwise complete
    * @param nothingFound no store that confirmed held a row
    */
   record Statement(
@@ -42,7 +44,9 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
       boolean nothingFound,
       RefusedWrites refusedWrites,
       @Nullable Reopened reopened,
-      String backupsNote) {}
+      String backupsNote,
+      String state,
+      List<RetainedView> retained) {}
 
   record Reopened(@Nullable String at, String by) {}
 
@@ -57,6 +61,7 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
             Calls.await(authority.custodian().aftermath(erasure.getId())), Aftermath::getStore);
     Map<String, StoreEvidence> stores = new TreeMap<>();
     List<String> unconfirmed = new ArrayList<>();
+    List<RetainedView> retained = new ArrayList<>();
     for (StoreStatus store : Calls.await(authority.stores())) {
       StoreProgress progress = erasure.getStoresMap().get(store.name());
       Aftermath aftermath = since.getOrDefault(store.name(), Aftermath.getDefaultInstance());
@@ -66,10 +71,16 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
       }
       StoreEvidence evidence = StoreEvidence.of(store, progress, aftermath);
       stores.put(store.name(), evidence);
-      if (evidence.verified() == null && store.retired() == null) {
+      aftermath
+          .getAccount()
+          .getLeftovers()
+          .getRetainedList()
+          .forEach(kept -> retained.add(RetainedView.of(store.name(), kept)));
+      boolean silent = evidence.status().equals(StoreEvidence.UNCONFIRMED);
+      if (silent && store.retired() == null) {
         // Rows were found between the two reads.
         throw partial(List.of(store.name()));
-      } else if (evidence.verified() == null) {
+      } else if (silent) {
         unconfirmed.add(store.name());
       }
     }
@@ -81,14 +92,18 @@ record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledge
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
         Calls.time(acknowledgedAtMs),
-        Calls.time(erasure.getFirstCompletedAtMs()),
+        retained.isEmpty() ? Calls.time(erasure.getFirstCompletedAtMs()) : null,
         Calls.time(System.currentTimeMillis()),
         stores,
         unconfirmed,
-        erasure.getNothingFound() && since.values().stream().allMatch(s -> s.getLapsesCount() == 0),
+        erasure.getNothingFound()
+            && retained.isEmpty()
+            && since.values().stream().allMatch(s -> s.getLapsesCount() == 0),
         refusedWrites(erasure),
         reopening(erasure),
-        BACKUPS_NOTE);
+        BACKUPS_NOTE,
+        retained.isEmpty() ? "complete" : "partial",
+        retained);
   }
 
   private RefusedWrites refusedWrites(Erasure erasure) {

@@ -3,9 +3,11 @@ package dev.cenotaph.authority.proof;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.protocol.v1.Account;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.HeldBackup;
 import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.RestoreRecord;
 import dev.cenotaph.protocol.v1.StoreProgress;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * What a certificate says of one store.
  *
  * @param countExact false if {@code rowsRemoved} is only a lower bound
- * @param verified null unless the store has confirmed, and has not withdrawn that
+ * @param verified null unless the store has confirmed zero, and has not withdrawn that
+ * @param coverage null if the store names no tables
  */
 record StoreEvidence(
     String status,
@@ -30,8 +33,13 @@ record StoreEvidence(
     @Nullable Rechecked lastRecheck,
     List<Restore> restoresSurvived,
     List<Lapsed> lapses,
-    List<Backup> backups) {
+    List<Backup> backups,
+    InspectionEvidence.@Nullable Coverage coverage,
+    @Nullable String retentionEndedAt,
+    List<InspectionEvidence.OtherSubject> otherSubjects,
+    List<InspectionEvidence.Withdrawn> withdrawals) {
   static final String CONFIRMED = "confirmed";
+  static final String UNCONFIRMED = "retired_unconfirmed";
 
   /** The verifier's own count of the subject's raw rows, beneath the read filter. */
   private static final String METHOD = "independent_raw_count";
@@ -56,25 +64,35 @@ record StoreEvidence(
       @Nullable String scrubbedAt) {}
 
   static StoreEvidence of(StoreStatus store, StoreProgress progress, Aftermath since) {
-    boolean confirmed = progress.getVerifiedAtMs() != 0 && !isLapsed(since);
+    Account account = since.getAccount();
+    Leftovers left = account.getLeftovers();
+    boolean stands = account.getConfirmed() && !isLapsed(since);
+    boolean confirmed = stands && left.getRetainedCount() == 0;
+    boolean keptOnce = left.getRetentionEndedAtMs() != 0;
     StoreStatus.Decision retired = store.retired();
     Recheck recheck = since.getRecheck();
     return new StoreEvidence(
-        confirmed ? CONFIRMED : "retired_unconfirmed",
+        confirmed ? CONFIRMED : stands ? "retained" : UNCONFIRMED,
         progress.getRowsRemoved(),
         progress.getCountExact() && since.getLapsesCount() == 0,
         confirmed
             ? new Verified(
-                Calls.time(since.getFirstVerifiedAtMs()),
+                Calls.time(keptOnce ? left.getRetentionEndedAtMs() : since.getFirstVerifiedAtMs()),
                 0,
                 METHOD,
                 since.getNode(),
-                since.getFirstVerifiedIncarnation())
+                keptOnce
+                    ? left.getRetentionEndedIncarnation()
+                    : since.getFirstVerifiedIncarnation())
             : null,
         retired == null ? null : new Retired(Calls.time(retired.atMs()), retired.by()),
         Calls.time(since.getPurgedAtMs()),
         Calls.time(since.getCleanPatrol().getEndedAtMs()),
-        recheck.hasResult() && recheck.getResult().getError().isEmpty()
+        // A recheck leaves kept rows out, so one from their time says nothing of zero.
+        recheck.hasResult()
+                && left.getRetainedCount() == 0
+                && recheck.getAtMs() >= left.getRetentionEndedAtMs()
+                && recheck.getResult().getError().isEmpty()
             ? new Rechecked(
                 Calls.time(recheck.getAtMs()),
                 recheck.getResult().getRows(),
@@ -82,7 +100,11 @@ record StoreEvidence(
             : null,
         Lists.transform(since.getRestoresList(), StoreEvidence::restore),
         Lists.transform(since.getLapsesList(), StoreEvidence::lapse),
-        Lists.transform(since.getBackupsList(), StoreEvidence::backup));
+        Lists.transform(since.getBackupsList(), StoreEvidence::backup),
+        InspectionEvidence.coverage(account),
+        Calls.time(left.getRetentionEndedAtMs()),
+        InspectionEvidence.otherSubjects(account),
+        InspectionEvidence.withdrawals(account));
   }
 
   static boolean isLapsed(Aftermath since) {

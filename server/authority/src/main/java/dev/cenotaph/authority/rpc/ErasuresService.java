@@ -19,7 +19,10 @@ import dev.cenotaph.protocol.v1.SubjectState;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /** What operators, auditors and apps call. */
 public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
@@ -69,11 +72,23 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
 
   @Override
   public void awaitComplete(AwaitRequest request, StreamObserver<AwaitReply> reply) {
+    await(request, authority::awaitComplete, reply);
+  }
+
+  @Override
+  public void awaitSettled(AwaitRequest request, StreamObserver<AwaitReply> reply) {
+    await(request, authority::awaitSettled, reply);
+  }
+
+  private static void await(
+      AwaitRequest request,
+      BiFunction<List<Long>, Duration, CompletableFuture<List<Long>>> waiter,
+      StreamObserver<AwaitReply> reply) {
     Callers.require(Role.OPERATOR, Role.AUDITOR);
     Duration wait = Duration.ofMillis(Integer.toUnsignedLong(request.getWaitMs()));
     Replies.send(
-        authority
-            .awaitComplete(request.getIdsList(), wait)
+        waiter
+            .apply(request.getIdsList(), wait)
             .thenApply(complete -> AwaitReply.newBuilder().addAllComplete(complete).build()),
         reply);
   }

@@ -67,6 +67,9 @@ public interface Authority {
    */
   CompletableFuture<List<Long>> awaitComplete(List<Long> ids, Duration wait);
 
+  /** The same, but with those that wait only for kept rows to fall due. */
+  CompletableFuture<List<Long>> awaitSettled(List<Long> ids, Duration wait);
+
   /** Every store ever registered, in that order. */
   CompletableFuture<List<StoreStatus>> stores();
 

@@ -27,7 +27,10 @@ final class CompletionWaits {
   private record Tombstone(long position, String subject) {}
 
   private record Wait(
-      List<Tombstone> tombstones, long endsAtNanos, CompletableFuture<List<Long>> complete) {}
+      List<Tombstone> tombstones,
+      boolean orRetained,
+      long endsAtNanos,
+      CompletableFuture<List<Long>> complete) {}
 
   private final Loop loop;
   private final Replica replica;
@@ -46,7 +49,7 @@ final class CompletionWaits {
   }
 
   /** Any thread may call. */
-  CompletableFuture<List<Long>> await(Positions ids, Duration patience) {
+  CompletableFuture<List<Long>> await(Positions ids, boolean orRetained, Duration patience) {
     long endsAtNanos = loop.nanos() + patience.toNanos();
     return budget.spend(
         (int) ids.size() + OVERHEAD_IDS,
@@ -55,7 +58,8 @@ final class CompletionWaits {
                 .read(view -> tombstones(view, ids))
                 .thenCompose(
                     tombstones -> {
-                      Wait wait = new Wait(tombstones, endsAtNanos, new CompletableFuture<>());
+                      Wait wait =
+                          new Wait(tombstones, orRetained, endsAtNanos, new CompletableFuture<>());
                       loop.execute(() -> begin(wait));
                       return wait.complete;
                     }));
@@ -106,6 +110,7 @@ final class CompletionWaits {
   private static List<Long> complete(View view, Wait wait) {
     return wait.tombstones.stream()
         .filter(tombstone -> view.isComplete(tombstone.position, tombstone.subject))
+        .filter(tombstone -> wait.orRetained || !view.catalog().isRetained(tombstone.position))
         .map(Tombstone::position)
         .toList();
   }

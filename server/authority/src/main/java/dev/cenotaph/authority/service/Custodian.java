@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import com.google.common.collect.Comparators;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Declaration;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.Ids;
@@ -63,6 +64,13 @@ public final class Custodian {
             access
                 .acknowledge(change)
                 .thenCompose(outcome -> answers(outcome.getRecheck(), endsAtNanos)));
+  }
+
+  /**
+   * Records that the rows under another spelling are someone else's. A conflict if there are none.
+   */
+  public CompletableFuture<?> declare(Declaration declaration, String by) {
+    return access.acknowledge(Change.newBuilder().setBy(by).setDeclare(declaration).build());
   }
 
   /** An erasure's history in each store that is not retired, or has confirmed it. */

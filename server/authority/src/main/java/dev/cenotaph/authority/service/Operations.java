@@ -183,11 +183,21 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<List<Long>> awaitComplete(List<Long> ids, Duration wait) {
+    return await(ids, false, wait);
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> awaitSettled(List<Long> ids, Duration wait) {
+    return await(ids, true, wait);
+  }
+
+  private CompletableFuture<List<Long>> await(List<Long> ids, boolean orRetained, Duration wait) {
     checkCount(ids, "ids");
     checkArgument(
         ids.stream().allMatch(id -> id > 0 && id < Long.MAX_VALUE),
         "An erasure's id is a positive number");
-    return waits.await(Positions.of(Longs.toArray(ids)), Comparators.min(wait, LONGEST_WAIT));
+    return waits.await(
+        Positions.of(Longs.toArray(ids)), orRetained, Comparators.min(wait, LONGEST_WAIT));
   }
 
   @Override

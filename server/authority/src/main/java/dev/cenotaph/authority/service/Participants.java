@@ -62,6 +62,10 @@ public final class Participants {
         seen.getKindCase() != Observation.KindCase.KIND_NOT_SET,
         "An observation is of a kind that this release does not know");
     Positions.from(seen.getPurged().getPositions());
+    Positions.from(seen.getStuck());
+    Positions.from(seen.getFaults().getWithdrawn());
+    Positions.from(seen.getInspected().getVerified());
+    Positions.from(seen.getInspected().getAgain());
     Positions.from(seen.getPatrolling().getClean());
     Positions.from(seen.getPatrolled().getClean());
     for (BackupRecord backup : seen.getBackups().getBackupsList()) {

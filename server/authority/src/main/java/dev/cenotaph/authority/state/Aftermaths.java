@@ -6,6 +6,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.HeldBackup;
+import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.RestoreRecord;
@@ -26,6 +27,11 @@ final class Aftermaths {
             .setStore(member.store().getStore())
             .setNode(member.name())
             .addAllLapses(holders.lapses())
+            .setAccount(
+                records
+                    .inspections()
+                    .account(member.number(), position)
+                    .setConfirmed(holders.confirmed()))
             .setPurgedAtMs(holders.purgedAtMs());
     if (node.progress().contains(position)) {
       Verification first = records.verification(member.number(), position);
@@ -49,12 +55,20 @@ final class Aftermaths {
 
   private static void addBackup(Aftermath.Builder out, BackupRecord backup, long position) {
     boolean predates = !Positions.from(backup.getSwept()).contains(position);
-    // A backup's own record knows nothing of rows that came back after the first purge.
+    // A backup's own record knows nothing of rows that came back, or were kept, after the first
+    // purge.
     long cleansedAtMs = Math.max(backup.getTakenAtMs(), backup.getScrubbedAtMs());
-    boolean mayHoldFind =
+    Leftovers left = out.getAccount().getLeftovers();
+    boolean outlived =
         out.getLapsesCount() > 0
-            && (out.getPurgedAtMs() == 0 || cleansedAtMs < out.getPurgedAtMs());
-    boolean purged = !mayHoldFind && Positions.from(backup.getPurged()).contains(position);
+            || left.getWithdrawalsCount() > 0
+            || left.getRetentionEndedAtMs() != 0;
+    boolean mayHoldFind =
+        outlived && (out.getPurgedAtMs() == 0 || cleansedAtMs < out.getPurgedAtMs());
+    boolean purged =
+        !mayHoldFind
+            && left.getRetainedCount() == 0
+            && Positions.from(backup.getPurged()).contains(position);
     if (predates || !purged) {
       out.addBackups(
           HeldBackup.newBuilder()

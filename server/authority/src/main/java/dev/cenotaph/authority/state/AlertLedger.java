@@ -5,12 +5,14 @@ import dev.cenotaph.authority.state.v1.Alert;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Raises an alert for an erasure that keeps failing on a node, and clears it when it passes. */
+/** Raises an alert for an erasure that keeps failing on a node, or for a fault, until it passes. */
 final class AlertLedger {
   /** About 13 seconds of back-off. */
   private static final int FAILURES = 8;
@@ -37,7 +39,7 @@ final class AlertLedger {
 
   /** Takes in a receipt's reports, which the records and {@code node} already include. */
   void reported(Member member, NodeState node, List<SweepReport> reports, long atMs) {
-    Predicate<Alert> here = alert -> alert.getNode().equals(member.name());
+    Predicate<Alert> here = alert -> alert.getNode().equals(member.name()) && !alert.hasFault();
     clear(here.and(alert -> node.confirmed().contains(alert.getErasureId())), atMs);
     for (SweepReport report : reports) {
       long position = report.getPosition();
@@ -65,6 +67,31 @@ final class AlertLedger {
     }
   }
 
+  /** Takes in all the faults that a node has now. */
+  void faulted(Member member, List<StoreFault> faults, long atMs) {
+    Predicate<Alert> here = alert -> alert.getNode().equals(member.name()) && alert.hasFault();
+    clear(
+        here.and(
+            alert -> faults.stream().noneMatch(fault -> StoreFaults.same(fault, alert.getFault()))),
+        atMs);
+    for (StoreFault fault : faults) {
+      if (open.stream()
+          .filter(here)
+          .noneMatch(alert -> StoreFaults.same(fault, alert.getFault()))) {
+        Alert alert =
+            Alert.newBuilder()
+                .setNumber(events.count() + 1)
+                .setFault(fault)
+                .setStore(member.store().getStore())
+                .setNode(member.name())
+                .setRaisedAtMs(atMs)
+                .build();
+        events.add(event("alert_raised", alert, atMs));
+        open.add(alert);
+      }
+    }
+  }
+
   void retired(String store, long atMs) {
     clear(alert -> alert.getStore().equals(store), atMs);
   }
@@ -75,12 +102,19 @@ final class AlertLedger {
   }
 
   private static Event.Builder event(String type, Alert alert, long atMs) {
-    return Events.of(type, Intent.newBuilder().setBy(alert.getNode()).setAtMs(atMs).build())
-        .setSubject(alert.getSubject())
-        .setStore(alert.getStore())
-        .putDetails("alert_id", Long.toString(alert.getNumber()))
-        .putDetails("alert_type", "sweep_failing")
-        .putDetails("erasure_id", Long.toString(alert.getErasureId()))
-        .putDetails("node", alert.getNode());
+    Event.Builder event =
+        Events.of(type, Intent.newBuilder().setBy(alert.getNode()).setAtMs(atMs).build())
+            .setSubject(alert.getSubject())
+            .setStore(alert.getStore())
+            .putDetails("alert_id", Long.toString(alert.getNumber()))
+            .putDetails("node", alert.getNode());
+    return alert.hasFault()
+        ? event
+            .putDetails("alert_type", "store_fault")
+            .putDetails("fault_kind", StoreFaults.kind(alert.getFault()))
+            .putDetails("fault_name", alert.getFault().getName())
+        : event
+            .putDetails("alert_type", "sweep_failing")
+            .putDetails("erasure_id", Long.toString(alert.getErasureId()));
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds erasures in one {@link View}. Each filter is a set of positions, worked out from ranges or
@@ -91,6 +92,7 @@ public final class Catalog {
     return entries;
   }
 
+  /** Whether it waits for no store. It may still be {@link #isRetained}. */
   public boolean isComplete(Entry entry) {
     return completion.isComplete(entry.id, entry.subject);
   }
@@ -106,10 +108,9 @@ public final class Catalog {
     duties.forEach(duty -> erasure.putStores(duty.name(), completion.progress(duty)));
     long completedAtMs = completion.firstCompletedAtMs(duties);
     // The stores' clocks may be behind the authority's.
-    return erasure
-        .setFirstCompletedAtMs(
-            completedAtMs == 0 ? 0 : Math.max(completedAtMs, entry.intent.getAtMs()))
-        .build();
+    erasure.setFirstCompletedAtMs(
+        completedAtMs == 0 ? 0 : Math.max(completedAtMs, entry.intent.getAtMs()));
+    return new Remainders(completion).describe(erasure, duties).build();
   }
 
   /** A store that came late sweeps a subject's erasures together, and counts under any of them. */
@@ -140,6 +141,24 @@ public final class Catalog {
         .forEach(
             reopening ->
                 erasure.setReopenedAtMs(reopening.getAtMs()).setReopenedBy(reopening.getBy()));
-    return erasure;
+    return new Remainders(completion).summarise(erasure, duties);
+  }
+
+  /** Whether a store keeps rows of this erasure, which stays partial until they have gone. */
+  public boolean isRetained(long id) {
+    return completion.records().inspections().isRetained(id);
+  }
+
+  Map<Long, Long> retainedChanges() {
+    return completion.records().inspections().retainedChanges();
+  }
+
+  public long retainedCount() {
+    return completion.records().inspections().retainedCount();
+  }
+
+  /** The newest erasures with kept rows from {@code first} to {@code last}, up to a limit. */
+  public Positions retained(long first, long last, int limit) {
+    return completion.records().inspections().retained(first, Math.min(last, end), limit);
   }
 }

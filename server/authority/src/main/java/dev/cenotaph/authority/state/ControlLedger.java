@@ -65,6 +65,10 @@ final class ControlLedger {
     return holds;
   }
 
+  Events events() {
+    return events;
+  }
+
   AlertLedger alerts() {
     return alerts;
   }

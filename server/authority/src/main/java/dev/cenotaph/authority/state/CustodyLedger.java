@@ -44,7 +44,11 @@ final class CustodyLedger {
     if (node.incarnation() == 1 && request.getShards() != 0) {
       next.setLog(LogMark.getDefaultInstance());
     }
-    Positions rewound = node.progress().minus(Positions.from(request.getProgress()));
+    // A node drops what it withdraws from its progress, which is no restore.
+    Positions rewound =
+        node.progress()
+            .minus(Positions.from(request.getProgress()))
+            .minus(Positions.from(next.getWithdrawn()));
     if (!rewound.isEmpty()) {
       Positions earlier = Positions.from(next.getRestoring().getRewound());
       next.clearPass()
@@ -91,7 +95,7 @@ final class CustodyLedger {
           }
         });
     NodeCustody.Builder next = kept.record().toBuilder();
-    next.setDoubted(kept.doubted().minus(verified).toMessage());
+    next.setDoubted(Positions.from(next.getDoubted()).minus(verified).toMessage());
     owePurge(next.setLapsed(kept.lapsed().minus(mended).toMessage()), atMs);
     return node.keeping(next);
   }
@@ -105,13 +109,21 @@ final class CustodyLedger {
       case PATROLLING -> next.setPass(seen.getPatrolling());
       case PATROLLED ->
           next.clearPass().setLastPass(seen.getPatrolled()).setPasses(next.getPasses() + 1);
+      case INSPECTED, FAULTS, STUCK -> {
+        // The InspectionLedger applies these.
+      }
       case BACKUPS -> next.setBackups(seen.getBackups());
       case LOG_REACHED -> next.setLog(seen.getLogReached());
       case QUARANTINE_PASSED -> {
         if (next.hasRestoring()) {
           records.putRestore(
               member.number(),
+              // What is withdrawn was let out of the quarantine unswept.
               next.getRestoring().toBuilder()
+                  .setRewound(
+                      Positions.from(next.getRestoring().getRewound())
+                          .minus(Positions.from(next.getWithdrawn()))
+                          .toMessage())
                   .setPassedAtMs(seen.getAtMs())
                   .setIncarnation(node.incarnation())
                   .build());
@@ -153,6 +165,11 @@ final class CustodyLedger {
     next.setLapsed(kept.lapsed().plus(found).toMessage())
         .setEverLapsed(kept.everLapsed().plus(found).toMessage())
         .setPurged(kept.purged().minus(found).toMessage());
+    soilPasses(next, found);
+  }
+
+  /** Says that no pass so far is clean for these erasures. */
+  static void soilPasses(NodeCustody.Builder next, Positions found) {
     if (next.hasPass()) {
       soil(next.getPassBuilder(), found);
     }
@@ -193,7 +210,7 @@ final class CustodyLedger {
     pass.setClean(Positions.from(pass.getClean()).minus(found).toMessage());
   }
 
-  private static void owePurge(NodeCustody.Builder next, long atMs) {
+  static void owePurge(NodeCustody.Builder next, long atMs) {
     if (next.getUnpurgedSinceMs() == 0) {
       next.setUnpurgedSinceMs(atMs);
     }

@@ -42,6 +42,7 @@ public final class FenceState {
   private final FenceLog log;
   private final ProgressTable records;
   private final NodeLedger nodes;
+  private final InspectionLedger inspections;
   private final Orders orders;
   private final CustodyLedger custody;
   private final ControlLedger controls;
@@ -77,7 +78,8 @@ public final class FenceState {
             summary.getControls(),
             table,
             new ControlLedger.Host(log, orders, this::append, () -> ++revision));
-    nodes = new NodeLedger(summary, log, records, custody, controls.alerts());
+    inspections = new InspectionLedger(records, log, orders, controls);
+    nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());
     view = newView();
   }
 
@@ -141,6 +143,7 @@ public final class FenceState {
         yield Outcome.newBuilder();
       }
       case RECOVER -> recover(change.getRecover(), intent);
+      case DECLARE -> inspections.declare(change.getDeclare(), registry, intent);
       case CONTROL -> controls.apply(change.getControl(), registry, intent);
       case KIND_NOT_SET -> throw fromLaterRelease();
     };

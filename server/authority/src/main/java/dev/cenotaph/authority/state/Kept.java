@@ -3,7 +3,11 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.NodeCustody;
 
-/** A node's custody record, with the sets that every look-up needs already decoded. */
+/**
+ * A node's custody record, with the sets that every look-up needs already decoded.
+ *
+ * @param doubted withdrawn with no find: by a recovery, a fault or a sweep that keeps failing
+ */
 record Kept(
     NodeCustody record,
     Positions lapsed,
@@ -14,7 +18,7 @@ record Kept(
     return new Kept(
         record,
         Positions.from(record.getLapsed()),
-        Positions.from(record.getDoubted()),
+        Positions.from(record.getDoubted()).plus(Positions.from(record.getWithdrawn())),
         Positions.from(record.getEverLapsed()),
         Positions.from(record.getPurged()));
   }

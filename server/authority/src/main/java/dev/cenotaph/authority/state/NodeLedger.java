@@ -27,6 +27,7 @@ final class NodeLedger {
   private final FenceLog log;
   private final ProgressTable records;
   private final CustodyLedger custody;
+  private final InspectionLedger inspections;
   private final AlertLedger alerts;
   private final List<NodeState> nodes = new ArrayList<>();
   private ImmutableSortedMap<String, Integer> longestLeasesMs;
@@ -36,10 +37,12 @@ final class NodeLedger {
       FenceLog log,
       ProgressTable records,
       CustodyLedger custody,
+      InspectionLedger inspections,
       AlertLedger alerts) {
     this.log = log;
     this.records = records;
     this.custody = custody;
+    this.inspections = inspections;
     this.alerts = alerts;
     saved.getNodesList().forEach(node -> nodes.add(NodeState.from(node)));
     longestLeasesMs = ImmutableSortedMap.copyOf(saved.getLongestLeasesMsMap());
@@ -113,8 +116,9 @@ final class NodeLedger {
               records.putVerification(member.number(), last, verification.setFirst(first).build()));
       node = node.confirmed(receipt.getSequence(), atMs, fresh);
       node = custody.verified(member, node, verified, verification.getAtMs());
+      node = inspections.verified(member, node, verified, verification.getAtMs());
       for (Observation seen : receipt.getObservationsList()) {
-        node = custody.observed(member, node, seen);
+        node = inspections.observed(member, custody.observed(member, node, seen), seen);
       }
       alerts.reported(member, node, receipt.getReportsList(), atMs);
       nodes.set(member.number(), node);

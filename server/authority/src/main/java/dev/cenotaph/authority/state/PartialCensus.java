@@ -14,16 +14,22 @@ import java.util.function.Function;
 public final class PartialCensus {
   private static final int STRETCH = 8192;
 
-  /** {@code oldestAtMs} is {@link Long#MAX_VALUE} if none is partial. */
-  public record Tally(long partial, long atRisk, long overdue, long oldestAtMs) {
-    static final Tally NONE = new Tally(0, 0, 0, Long.MAX_VALUE);
+  /**
+   * Of the erasures that wait for a store.
+   *
+   * @param oldestAtMs {@link Long#MAX_VALUE} if there is none
+   * @param retained those of which some store keeps rows too
+   */
+  public record Tally(long partial, long atRisk, long overdue, long oldestAtMs, long retained) {
+    static final Tally NONE = new Tally(0, 0, 0, Long.MAX_VALUE, 0);
 
     Tally plus(Tally more) {
       return new Tally(
           partial + more.partial,
           atRisk + more.atRisk,
           overdue + more.overdue,
-          Math.min(oldestAtMs, more.oldestAtMs));
+          Math.min(oldestAtMs, more.oldestAtMs),
+          retained + more.retained);
     }
   }
 
@@ -33,30 +39,40 @@ public final class PartialCensus {
   }
 
   /** A stretch's tally, and the confirmations and the span of time for which it holds. */
-  private record Counted(Tally tally, Unconfirmed under, long fromMs, long untilMs) {
-    boolean holds(Unconfirmed now, long nowMs) {
-      return fromMs <= nowMs && nowMs < untilMs && under.equals(now);
+  private record Counted(
+      Tally tally, Unconfirmed under, long retainedChanges, long fromMs, long untilMs) {
+    boolean holds(Unconfirmed now, long changes, long nowMs) {
+      return changes == retainedChanges && fromMs <= nowMs && nowMs < untilMs && under.equals(now);
     }
   }
+
+  /** All that a kept tally depends on, apart from the time. */
+  private record Basis(Unconfirmed unconfirmed, Map<Long, Long> retainedChanges) {}
 
   /** By the stretch's first position. */
   private final Map<Long, Counted> kept = new ConcurrentHashMap<>();
 
   /** Reads one stretch at a time, so that other look-ups get their turns. */
   public Tally count(Reader state, long nowMs) {
-    Unconfirmed all = state.read(view -> view.catalog().unconfirmed()).orElse(null);
-    if (all == null) {
+    Basis basis =
+        state
+            .read(view -> new Basis(view.catalog().unconfirmed(), view.catalog().retainedChanges()))
+            .orElse(null);
+    if (basis == null) {
       return Tally.NONE;
     }
+    Unconfirmed all = basis.unconfirmed;
+
     Positions unsettled = all.anywhere();
     kept.keySet().removeIf(first -> unsettled.intersect(stretchFrom(first)).isEmpty());
     Tally total = Tally.NONE;
     for (Positions left = unsettled; !left.isEmpty(); ) {
-      long first = (left.lowest(1).last() - 1) / STRETCH * STRETCH + 1;
+      long first = firstOfStretch(left.lowest(1).last());
+      long changed = basis.retainedChanges.getOrDefault(first, 0L);
       Positions stretch = stretchFrom(first);
       Counted counted = kept.get(first);
-      if (counted == null || !counted.holds(all.within(stretch), nowMs)) {
-        counted = state.read(view -> count(view.catalog(), stretch, nowMs)).orElse(null);
+      if (counted == null || !counted.holds(all.within(stretch), changed, nowMs)) {
+        counted = state.read(view -> count(view.catalog(), stretch, changed, nowMs)).orElse(null);
         if (counted == null) {
           return Tally.NONE;
         }
@@ -68,11 +84,15 @@ public final class PartialCensus {
     return total;
   }
 
+  static long firstOfStretch(long position) {
+    return (position - 1) / STRETCH * STRETCH + 1;
+  }
+
   private static Positions stretchFrom(long first) {
     return Positions.range(first, first + STRETCH - 1);
   }
 
-  private static Counted count(Catalog catalog, Positions stretch, long nowMs) {
+  private static Counted count(Catalog catalog, Positions stretch, long changed, long nowMs) {
     Unconfirmed under = catalog.unconfirmed().within(stretch);
     Tally tally = Tally.NONE;
     long untilMs = Long.MAX_VALUE;
@@ -81,12 +101,19 @@ public final class PartialCensus {
         long dueAtMs = Terms.dueAtMs(entry.intent());
         boolean atRisk = Terms.atRisk(dueAtMs, nowMs);
         boolean overdue = dueAtMs < nowMs;
-        tally = tally.plus(new Tally(1, atRisk ? 1 : 0, overdue ? 1 : 0, entry.intent().getAtMs()));
+        tally =
+            tally.plus(
+                new Tally(
+                    1,
+                    atRisk ? 1 : 0,
+                    overdue ? 1 : 0,
+                    entry.intent().getAtMs(),
+                    changed > 0 && catalog.isRetained(entry.id()) ? 1 : 0));
         if (!overdue) {
           untilMs = Math.min(untilMs, atRisk ? dueAtMs + 1 : Terms.atRiskFromMs(dueAtMs));
         }
       }
     }
-    return new Counted(tally, under, nowMs, untilMs);
+    return new Counted(tally, under, changed, nowMs, untilMs);
   }
 }

@@ -117,6 +117,10 @@ final class ProgressTable {
     return get(REPORT, node, position, SweepTotals.parser());
   }
 
+  InspectionRecords inspections() {
+    return new InspectionRecords(table, this);
+  }
+
   CustodyRecords custody() {
     return new CustodyRecords(table, this);
   }

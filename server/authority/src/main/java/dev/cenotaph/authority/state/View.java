@@ -19,6 +19,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -188,6 +189,14 @@ public final class View {
   /** The longest lease that each store node has ever claimed, for those that have. */
   public Map<String, Integer> longestLeasesMs() {
     return longestLeasesMs;
+  }
+
+  /** The faults that a node last reported. */
+  public List<StoreFault> faults(String node) {
+    Member member = completion.registry().member(node);
+    return member == null
+        ? List.of()
+        : completion.nodes().get(member.number()).kept().record().getFaultsList();
   }
 
   /** The directives for a node's store. */

@@ -101,6 +101,15 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public void delete(byte[] key) {
+    try {
+      db.delete(unlogged, key);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
   public void scan(byte[] first, BiPredicate<byte[], byte[]> visitor) {
     try (RocksIterator rows = db.newIterator()) {
       rows.seek(first);

@@ -12,6 +12,8 @@ public interface Table {
 
   void put(byte[] key, byte[] value);
 
+  void delete(byte[] key);
+
   /** Visits each key and value from {@code first} upwards, while the visitor returns true. */
   void scan(byte[] first, BiPredicate<byte[], byte[]> visitor);
 }

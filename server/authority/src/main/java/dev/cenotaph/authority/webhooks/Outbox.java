@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.webhooks;
 
+import dev.cenotaph.authority.api.RetainedView;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.authority.state.HoldBook;
@@ -129,6 +130,9 @@ final class Outbox {
   }
 
   private Stream<Message> of(Event event) {
+    if (event.getType().equals("retention_ended")) {
+      return completedByTime(event);
+    }
     String type = EVENT_TYPES.get(event.getType());
     if (type == null || event.getAtMs() < endpoint.sinceMs()) {
       return Stream.empty();
@@ -142,6 +146,27 @@ final class Outbox {
     }
     return Stream.of(
         new Message(new Message.Key(Feed.EVENTS, event.getNumber()), type, event.getAtMs(), data));
+  }
+
+  /**
+   * The completions' own feed tells of this one, unless it has already told that it is retained.
+   */
+  private Stream<Message> completedByTime(Event event) {
+    long id = Long.parseLong(event.getDetailsOrThrow("erasure_id"));
+    Entry entry = catalog.entries(Positions.of(id)).get(0);
+    if (event.getAtMs() < endpoint.sinceMs()
+        || !catalog.isComplete(entry)
+        || catalog.isRetained(id)
+        || !Feed.COMPLETED.done(passed.build()).contains(id)) {
+      return Stream.empty();
+    }
+    Message message = completed(entry);
+    return Stream.of(
+        new Message(
+            new Message.Key(Feed.EVENTS, event.getNumber()),
+            message.type(),
+            message.atMs(),
+            message.data()));
   }
 
   private Message of(Lapse lapse) {
@@ -164,6 +189,23 @@ final class Outbox {
   private Message completed(Entry entry) {
     Erasure erasure = view.erasure(entry.id()).orElseThrow();
     Map<String, Object> data = data(entry);
+    if (erasure.getRetainedCount() > 0) {
+      data.put(
+          "retained",
+          RetainedView.of(erasure).stream()
+              .map(
+                  kept ->
+                      Map.of(
+                          "store",
+                          kept.store(),
+                          "table",
+                          kept.table(),
+                          "rows",
+                          kept.rows(),
+                          "until",
+                          String.valueOf(kept.until())))
+              .toList());
+    }
     data.put("unconfirmed_stores", new TreeSet<>(erasure.getUnconfirmedStoresList()));
     data.put("nothing_found", erasure.getNothingFound());
     long atMs =
@@ -171,7 +213,10 @@ final class Outbox {
             .mapToLong(StoreProgress::getVerifiedAtMs)
             .reduce(entry.intent().getAtMs(), Math::max);
     return new Message(
-        new Message.Key(Feed.COMPLETED, entry.id()), "erasure.completed", atMs, data);
+        new Message.Key(Feed.COMPLETED, entry.id()),
+        erasure.getRetainedCount() > 0 ? "erasure.retained" : "erasure.completed",
+        atMs,
+        data);
   }
 
   private static Map<String, Object> data(Entry entry) {

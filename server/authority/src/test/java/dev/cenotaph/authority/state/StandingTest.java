@@ -163,7 +163,7 @@ class StandingTest {
     PartialCensus census = new PartialCensus();
     register("crm", 2);
 
-    assertThat(count(census, now)).isEqualTo(new Tally(erasures, 0, 0, erasedAt));
+    assertThat(count(census, now)).isEqualTo(new Tally(erasures, 0, 0, erasedAt, 0));
     assertThat(count(census, now + 1).partial()).isEqualTo(erasures);
     assertThat(reads).isEqualTo(1);
 
@@ -175,7 +175,7 @@ class StandingTest {
     assertThat(reads).isEqualTo(2);
 
     assertThat(count(census, now + Duration.ofDays(24).toMillis()))
-        .isEqualTo(new Tally(left, left, 0, erasedAt));
+        .isEqualTo(new Tally(left, left, 0, erasedAt, 0));
     assertThat(count(census, now + Duration.ofDays(31).toMillis()).overdue()).isEqualTo(left);
     apply(receipt("crm-0", erasures + 1));
     apply(receipt("crm-1", erasures + 1));

@@ -22,6 +22,11 @@ final class MemoryTable implements Table {
   }
 
   @Override
+  public void delete(byte[] key) {
+    rows.remove(key);
+  }
+
+  @Override
   public void scan(byte[] first, BiPredicate<byte[], byte[]> visitor) {
     for (Map.Entry<byte[], byte[]> row : rows.tailMap(first, true).entrySet()) {
       if (!visitor.test(row.getKey(), row.getValue())) {

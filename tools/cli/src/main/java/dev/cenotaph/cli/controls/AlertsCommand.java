@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "alerts",
-    description = "List the erasures that keep failing on some store.",
+    description = "List the stores' faults, and the erasures that keep failing on some store.",
     footer = "  cenotaph alerts --dir run")
 public final class AlertsCommand extends ListCommand {
   @Override

@@ -52,6 +52,9 @@ public final class ErasuresCommand extends ListCommand {
   @Option(names = "--at-risk", description = "Only open ones that are due within 7 days, or late.")
   boolean atRisk;
 
+  @Option(names = "--retained", description = "Only those that wait for nothing but kept rows.")
+  boolean retained;
+
   @Option(names = "--older-than-s", paramLabel = "N", description = "Only those older than this.")
   @Nullable Long olderThanS;
 
@@ -81,6 +84,8 @@ public final class ErasuresCommand extends ListCommand {
             ticket,
             "at_risk",
             atRisk ? true : null,
+            "retained",
+            retained ? true : null,
             "older_than_s",
             olderThanS,
             "newer_than_s",
@@ -90,13 +95,16 @@ public final class ErasuresCommand extends ListCommand {
       JsonNode all = httpApi().get("/v1/erasures/counts");
       print(
           all,
-          "%s partial, %s complete, %s held, %s cancelled; %s at risk."
+          "%s partial, %s complete, %s held, %s cancelled; %s at risk.%s"
               .formatted(
                   all.get("partial"),
                   all.get("complete"),
                   all.get("held"),
                   all.get("cancelled"),
-                  all.get("at_risk")));
+                  all.get("at_risk"),
+                  all.path("retained").asLong() == 0
+                      ? ""
+                      : " Of the partial, " + all.get("retained") + " wait only for kept rows."));
     } else if (csv) {
       export("/v1/erasures" + filter);
     } else {

@@ -124,7 +124,7 @@ final class BatchErasure {
 
   private CompletableFuture<?> completion() {
     return CompletableFuture.allOf(
-        started().map(authority::awaitComplete).toArray(CompletableFuture<?>[]::new));
+        started().map(authority::awaitSettled).toArray(CompletableFuture<?>[]::new));
   }
 
   /** The ids of the erasures, which held and reopened subjects do not have. */

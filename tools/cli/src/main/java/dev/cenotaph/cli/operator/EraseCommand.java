@@ -92,7 +92,10 @@ public final class EraseCommand extends ClusterCommand {
   @Option(names = "--dry-run", description = "Show every subject's rows, and erase nothing.")
   boolean dryRun;
 
-  @Option(names = "--wait", description = "Return once every store has confirmed.")
+  @Option(
+      names = "--wait",
+      description =
+          "Return once every store has confirmed. Exits with 7 if one keeps rows by rule.")
   boolean waitUntilComplete;
 
   @Option(names = "--timeout-s", paramLabel = "N", description = "Wait, but for N seconds at most.")
@@ -194,10 +197,12 @@ public final class EraseCommand extends ClusterCommand {
   private void conclude(BatchErasure erasure, SafeCsv csv) throws IOException {
     Multiset<String> states = HashMultiset.create();
     AtomicInteger foundNowhere = new AtomicInteger();
+    AtomicInteger retained = new AtomicInteger();
     erasure.report(
         httpApi(),
         verdict -> {
           states.add(verdict.state());
+          retained.addAndGet(verdict.waitsOnlyForKeptRows() ? 1 : 0);
           foundNowhere.addAndGet(verdict.nothingFound() ? 1 : 0);
           print(verdict, verdict.describe());
           if (report != null) {
@@ -223,8 +228,12 @@ public final class EraseCommand extends ClusterCommand {
     if (held > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");
     }
-    if (waits() && partial > 0) {
+    if (waits() && partial > retained.get()) {
       throw new Failure(Failure.Kind.PARTIAL, tally + " The cluster keeps retrying.");
+    }
+    if (waits() && partial > 0) {
+      throw new Failure(
+          Failure.Kind.RETAINED, tally + " The kept rows go by themselves when they fall due.");
     }
     if (states.size() > 1 || (json && foundNowhere.get() > 0)) {
       progress().println(tally);

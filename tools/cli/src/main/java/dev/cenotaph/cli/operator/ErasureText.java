@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.cli.remote.InspectionText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -11,13 +12,13 @@ final class ErasureText {
 
   private ErasureText() {}
 
-  static String headline(String id, String subject, List<String> pendingStores) {
+  static String headline(String id, String subject, List<String> pendingStores, JsonNode retained) {
     return "Erasure %s of %s is %s."
         .formatted(
             id,
             subject,
             pendingStores.isEmpty()
-                ? "complete"
+                ? (retained.isEmpty() ? "complete" : "partial until its kept rows fall due")
                 : "partial, waiting for " + String.join(", ", pendingStores));
   }
 
@@ -28,7 +29,12 @@ final class ErasureText {
     }
     List<String> pending = names(erasure.path("pending_stores"));
     List<String> lines = new ArrayList<>();
-    lines.add(headline(erasure.path("id").asText(), erasure.path("subject").asText(), pending));
+    lines.add(
+        headline(
+            erasure.path("id").asText(),
+            erasure.path("subject").asText(),
+            pending,
+            erasure.path("retained")));
     cautions(erasure).forEach(caution -> lines.add("  " + caution));
     if (!pending.isEmpty() && erasure.hasNonNull("first_completed_at")) {
       lines.add("  It was first complete at " + erasure.get("first_completed_at").asText() + ".");
@@ -44,13 +50,13 @@ final class ErasureText {
                         rowsRemoved(progress),
                         progress.path("attempts").asLong(),
                         progress.path("purged_at").asText("not yet"),
-                        verified(progress) + lapses(progress))));
+                        verified(progress, pending.contains(store)) + lapses(progress))));
     return String.join("\n", lines);
   }
 
   /** What keeps an erasure from meaning that the person is gone. */
-  static List<String> cautions(boolean nothingFound, List<String> unconfirmed) {
-    List<String> cautions = new ArrayList<>();
+  static List<String> cautions(boolean nothingFound, List<String> unconfirmed, JsonNode retained) {
+    List<String> cautions = new ArrayList<>(InspectionText.retained(retained));
     if (nothingFound) {
       cautions.add("No store that was checked held a row of it. Check the id for a typo.");
     }
@@ -63,7 +69,10 @@ final class ErasureText {
   private static List<String> cautions(JsonNode erasure) {
     List<String> cautions =
         cautions(
-            erasure.path("nothing_found").asBoolean(), names(erasure.path("unconfirmed_stores")));
+            erasure.path("nothing_found").asBoolean(),
+            names(erasure.path("unconfirmed_stores")),
+            erasure.path("retained"));
+    cautions.addAll(InspectionText.spellings(erasure));
     if (erasure.hasNonNull("reopened_at")) {
       cautions.add(
           "The subject was reopened at %s. Rows written since then are not covered."
@@ -103,12 +112,15 @@ final class ErasureText {
         .collect(Collectors.joining("", head, ""));
   }
 
-  private static String verified(JsonNode progress) {
+  private static String verified(JsonNode progress, boolean pending) {
     if (progress.hasNonNull("verified_at")) {
       return progress.get("verified_at").asText();
     }
     if (progress.path("retired").asBoolean()) {
       return "never: the store is retired";
+    }
+    if (progress.path("rows_kept").asLong() > 0 && !pending) {
+      return "no: " + progress.get("rows_kept") + " kept";
     }
     return progress.hasNonNull("last_error")
         ? "not yet: " + progress.get("last_error").asText()

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
     description = {
       "Have every store count an erased subject's rows again, now.",
       "A row that is found raises an alarm and makes the erasure partial until it is swept.",
-      "Exits with 3 unless every store counts zero."
+      "Exits with 3 unless every store counts zero, or with 7 if the only rows are kept by rule."
     },
     footer = "  cenotaph recheck cus-1042 --dir run")
 public final class RecheckCommand extends SubjectCommand {
@@ -44,6 +44,13 @@ public final class RecheckCommand extends SubjectCommand {
                             .asText())));
     print(result, String.join("\n", lines));
     if (!result.path("clean").asBoolean()) {
+      if (result
+          .path("stores")
+          .valueStream()
+          .allMatch(store -> store.path("rows").equals(store.path("rows_kept")))) {
+        throw new Failure(
+            Failure.Kind.RETAINED, "The only rows left are kept until they fall due.");
+      }
       throw new Failure(Failure.Kind.PARTIAL, "Not every store counted zero rows.");
     }
   }

@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.cli.remote.InspectionText;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,9 +74,10 @@ public final class StatusCommand extends ClusterCommand {
   }
 
   private void showNodes(HttpApi api) {
-    List<NodeState> nodes =
+    List<NodeState> probed =
         clusterFile().nodes().parallelStream().map(node -> probe(api, node)).toList();
-    JsonNode stores = stores(api, nodes);
+    JsonNode stores = stores(api, probed);
+    List<NodeState> nodes = probed.stream().map(node -> withFaults(node, stores)).toList();
     print(
         Map.of("nodes", nodes, "stores", stores),
         nodes.stream()
@@ -84,9 +87,27 @@ public final class StatusCommand extends ClusterCommand {
                             .formatted(
                                 node.name(),
                                 node.http(),
-                                node.serving() ? "serving" : node.problem()))
+                                Objects.requireNonNullElse(node.problem(), "serving")))
                 .collect(Collectors.joining("\n"))
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores)));
+  }
+
+  /** A faulty store still serves its apps, but must not look well. */
+  private static NodeState withFaults(NodeState node, JsonNode stores) {
+    String faults =
+        stores
+            .valueStream()
+            .filter(store -> store.path("state").asText().equals("faulty"))
+            .flatMap(store -> store.path("nodes").valueStream())
+            .filter(known -> known.path("name").asText().equals(node.name()))
+            .flatMap(known -> known.path("faults").valueStream())
+            .map(InspectionText::fault)
+            .collect(Collectors.joining(", "));
+    String problem =
+        (node.serving() ? "" : node.problem() + "; ") + "faulty, confirming no erasure: " + faults;
+    return faults.isEmpty()
+        ? node
+        : new NodeState(node.name(), node.store(), node.http(), node.serving(), problem);
   }
 
   /** None if the authority does not answer: the nodes' own states matter most just then. */

@@ -6,7 +6,9 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
 import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.cli.remote.InspectionText;
 import dev.cenotaph.intake.SafeCsv;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.io.IOException;
 import java.util.List;
@@ -29,7 +31,9 @@ record Verdict(
     String result,
     List<Integer> lines,
     List<String> unconfirmedStores,
-    boolean nothingFound) {
+    boolean nothingFound,
+    JsonNode retained) {
+  private static final JsonNode NONE = Json.MAPPER.createArrayNode();
 
   static final List<String> COLUMNS =
       List.of(
@@ -40,14 +44,16 @@ record Verdict(
           "state",
           "pending_stores",
           "unconfirmed_stores",
-          "nothing_found");
+          "nothing_found",
+          "rows_kept");
 
   /** {@code erasure} is the list's item, and null if the answer names no erasure. */
   static Verdict of(
       String subject, EraseResult answer, @Nullable JsonNode erasure, List<Integer> lines) {
     if (answer.getHeldRequest() != 0) {
       String id = HoldBook.requestId(answer.getHeldRequest());
-      return new Verdict(id, subject, null, "held", List.of(), "held", lines, List.of(), false);
+      return new Verdict(
+          id, subject, null, "held", List.of(), "held", lines, List.of(), false, NONE);
     }
     if (answer.getErasureId() == 0) {
       return new Verdict(
@@ -59,19 +65,25 @@ record Verdict(
           "reopened",
           lines,
           List.of(),
-          false);
+          false,
+          NONE);
     }
     List<String> pending = ErasureText.names(requireNonNull(erasure).path("pending_stores"));
     return new Verdict(
         Long.toString(answer.getErasureId()),
         subject,
         answer.getGeneration(),
-        pending.isEmpty() ? "complete" : "partial",
+        erasure.path("state").asText(),
         pending,
         answer.getCreated() ? "new" : "already_erased",
         lines,
         ErasureText.names(erasure.path("unconfirmed_stores")),
-        erasure.path("nothing_found").asBoolean());
+        erasure.path("nothing_found").asBoolean(),
+        erasure.path("retained"));
+  }
+
+  boolean waitsOnlyForKeptRows() {
+    return pendingStores.isEmpty() && !retained.isEmpty();
   }
 
   String describe() {
@@ -86,9 +98,10 @@ record Verdict(
       return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
           .formatted(where, id, subject);
     }
-    return ErasureText.cautions(nothingFound, unconfirmedStores).stream()
+    return ErasureText.cautions(nothingFound, unconfirmedStores, retained).stream()
         .map(caution -> " " + caution)
-        .collect(joining("", where + ErasureText.headline(id, subject, pendingStores), ""));
+        .collect(
+            joining("", where + ErasureText.headline(id, subject, pendingStores, retained), ""));
   }
 
   /** Writes a row for each line that names the subject. */
@@ -105,7 +118,8 @@ record Verdict(
               state,
               pending,
               String.join(" ", unconfirmedStores),
-              Boolean.toString(nothingFound)));
+              Boolean.toString(nothingFound),
+              Long.toString(InspectionText.rowsKept(retained))));
     }
   }
 }

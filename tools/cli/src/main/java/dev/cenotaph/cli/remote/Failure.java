@@ -20,7 +20,8 @@ public final class Failure extends RuntimeException {
     PARTIAL(3),
     REFUSED(4),
     UNAVAILABLE(5),
-    HELD(6);
+    HELD(6),
+    RETAINED(7);
 
     public final int exitCode;
 

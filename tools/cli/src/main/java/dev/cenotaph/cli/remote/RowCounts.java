@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
  *
  * @param rows by store, for those that answered
  * @param unknown the stores that did not
+ * @param details what would become of each table's rows, and what would hold that up
  * @param warnings the API's names for what looks like a mistake
  */
 public record RowCounts(
@@ -20,13 +21,24 @@ public record RowCounts(
     Map<String, Long> rows,
     List<String> unknown,
     boolean erased,
-    List<String> warnings) {
+    List<String> warnings,
+    List<String> details) {
   private static final Map<String, String> WARNINGS =
       Map.of(
-          "not_found", "found nowhere, so check for a typo",
-          "large", "unusually large",
-          "uncounted", "not counted by every store",
-          "held", "under a legal hold, so the request will wait");
+          "not_found",
+          "found nowhere, so check for a typo",
+          "large",
+          "unusually large",
+          "other_spelling",
+          "stored under another spelling",
+          "blocked",
+          "blocked by other rows",
+          "store_fault",
+          "held up by a fault in a store",
+          "uncounted",
+          "not counted by every store",
+          "held",
+          "under a legal hold, so the request will wait");
 
   static RowCounts of(JsonNode preview) {
     Map<String, Long> rows = new TreeMap<>();
@@ -46,7 +58,8 @@ public record RowCounts(
         rows,
         unknown,
         preview.path("erased").asBoolean(),
-        preview.path("warnings").valueStream().map(JsonNode::asText).toList());
+        preview.path("warnings").valueStream().map(JsonNode::asText).toList(),
+        InspectionText.preview(preview));
   }
 
   public static List<RowCounts> of(HttpApi api, List<String> subjects) throws IOException {
@@ -87,6 +100,7 @@ public record RowCounts(
         + (total() == 0 ? "no rows found" : total() + (total() == 1 ? " row: " : " rows: ") + found)
         + (unknown.isEmpty() ? "" : "; no answer from " + String.join(", ", unknown))
         + (erased ? "; erased already" : "")
-        + warnings.stream().map(w -> " [" + inWords(w) + "]").collect(Collectors.joining());
+        + warnings.stream().map(w -> " [" + inWords(w) + "]").collect(Collectors.joining())
+        + details.stream().map(line -> "\n  " + line).collect(Collectors.joining());
   }
 }

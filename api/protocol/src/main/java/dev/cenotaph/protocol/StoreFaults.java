@@ -1,0 +1,36 @@
+package dev.cenotaph.protocol;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.util.List;
+import java.util.Locale;
+
+/** The words for a store's faults, which are the same in errors, alerts and certificates. */
+public final class StoreFaults {
+  private static final int NAMED = 3;
+
+  private StoreFaults() {}
+
+  /** As the API spells it, such as {@code broken_fence}. */
+  public static String kind(StoreFault fault) {
+    return fault.getKind().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether two reports are of one fault, whose details may change while it stands. */
+  public static boolean same(StoreFault one, StoreFault other) {
+    return one.getKind() == other.getKind() && one.getName().equals(other.getName());
+  }
+
+  /** Names the first few. */
+  public static String sentence(List<StoreFault> faults) {
+    String named =
+        faults.stream()
+            .limit(NAMED)
+            .map(fault -> kind(fault).replace('_', ' ') + " " + fault.getName())
+            .collect(joining(", "));
+    return (faults.size() == 1 ? "The store has a fault: " : "The store has faults: ")
+        + named
+        + (faults.size() > NAMED ? " and " + (faults.size() - NAMED) + " more" : "");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.cenotaph.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.Survey;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps work from going ahead in a store that has faults. A store with no {@link Inspector} never
+ * has any. Thread-safe, and its calls may block.
+ */
+final class Surveyor {
+  private final Verifier verifier;
+  private final @Nullable Inspector inspector;
+
+  /** A survey with faults that {@link #poll} has yet to give. */
+  private final AtomicReference<@Nullable Survey> unreported = new AtomicReference<>();
+
+  private volatile Survey last = Survey.getDefaultInstance();
+
+  Surveyor(Verifier verifier) {
+    this.verifier = verifier;
+    inspector = verifier instanceof Inspector capable ? capable : null;
+  }
+
+  @Nullable Inspector inspector() {
+    return inspector;
+  }
+
+  /** Counts the rows that should be gone, which kept rows are not. */
+  Verifier verifier() {
+    Inspector capable = inspector;
+    return capable == null
+        ? verifier
+        : targets -> capable.inspect(targets).stream().mapToLong(Finding::getRows).toArray();
+  }
+
+  /** How the store stands. A fault that other work met is given once, even if it has passed. */
+  Survey poll() throws IOException {
+    Survey met = unreported.getAndSet(null);
+    Survey survey = met != null ? met : requireNonNull(inspector).survey();
+    last = survey;
+    return survey;
+  }
+
+  /** A fresh survey with no fault. A failed batch is retried in halves, so known ones fail fast. */
+  Survey requireSound() throws IOException {
+    requireNoKnownFault();
+    if (inspector == null) {
+      return last;
+    }
+    Survey survey = inspector.survey();
+    if (survey.getFaultsCount() > 0) {
+      unreported.set(survey);
+      last = survey;
+      throw new StoreFaultException(survey.getFaultsList());
+    }
+    return survey;
+  }
+
+  /** The same scan, but no pass goes on or ends while a fault stands. */
+  RowScan guard(RowScan scan) {
+    return new RowScan() {
+      @Override
+      public Stretch scan(String cursor, int limit) throws IOException {
+        requireNoKnownFault();
+        Stretch stretch = scan.scan(cursor, limit);
+        if (stretch.next().isEmpty()) {
+          requireSound();
+        }
+        return stretch;
+      }
+
+      @Override
+      public long remove(List<Row> rows) throws IOException {
+        requireSound();
+        return scan.remove(rows);
+      }
+    };
+  }
+
+  private void requireNoKnownFault() throws StoreFaultException {
+    Survey known = last;
+    if (known.getFaultsCount() > 0) {
+      throw new StoreFaultException(known.getFaultsList());
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.cenotaph.authority.api;
+
+import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.util.List;
+
+/** A store's fault, as the HTTP API shows it. */
+record FaultView(String kind, String name, String detail, boolean mayHoldErasedRows) {
+  static FaultView of(StoreFault fault) {
+    return new FaultView(
+        StoreFaults.kind(fault), fault.getName(), fault.getDetail(), fault.getMayHoldErasedRows());
+  }
+
+  static List<FaultView> of(List<StoreFault> faults) {
+    return faults.stream().map(FaultView::of).toList();
+  }
+}

@@ -1,0 +1,283 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Declaration;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.v1.FaultReport;
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.Inspected;
+import dev.cenotaph.protocol.v1.Leftovers;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.OtherSubject;
+import dev.cenotaph.protocol.v1.Remainder;
+import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.Withdrawal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Applies what stores say beyond a count: kept rows, coverage, other spellings and faults, and the
+ * confirmations that they take back. A method that takes a node's state gives its new one.
+ */
+final class InspectionLedger {
+  private static final int WITHDRAWALS_LISTED = 100;
+
+  private final InspectionRecords records;
+  private final ProgressTable progress;
+  private final FenceLog log;
+  private final Orders orders;
+  private final AlertLedger alerts;
+  private final Events events;
+
+  InspectionLedger(ProgressTable progress, FenceLog log, Orders orders, ControlLedger controls) {
+    this.progress = progress;
+    this.log = log;
+    this.orders = orders;
+    records = progress.inspections();
+    alerts = controls.alerts();
+    events = controls.events();
+  }
+
+  /** Ends the withdrawals among the positions that a receipt confirms. */
+  NodeState verified(Member member, NodeState node, Positions verified, long atMs) {
+    Positions withdrawn = Positions.from(node.kept().record().getWithdrawn());
+    Positions mended = withdrawn.intersect(verified);
+    if (mended.isEmpty()) {
+      return node;
+    }
+    // If the store names its tables, they follow in the same receipt.
+    records.putVerified(member.number(), mended, atMs, 0);
+    return node.keeping(
+        node.kept().record().toBuilder().setWithdrawn(withdrawn.minus(mended).toMessage()));
+  }
+
+  NodeState observed(Member member, NodeState node, Observation seen) {
+    if (seen.hasInspected()) {
+      return inspected(member, node, seen.getInspected(), seen.getAtMs());
+    }
+    if (seen.hasFaults()) {
+      return faulted(member, node, seen.getFaults(), seen.getAtMs());
+    }
+    return seen.hasStuck()
+        ? stuck(member, node, Positions.from(seen.getStuck()), seen.getAtMs())
+        : node;
+  }
+
+  /** Takes an operator's word that the rows under another spelling are someone else's. */
+  Outcome.Builder declare(Declaration declaration, Registry registry, Intent intent) {
+    long position = declaration.getErasureId();
+    String spelling = declaration.getStoredAs();
+    Registration store = registry.store(declaration.getStore());
+    if (store == null || position < 1 || position > log.position()) {
+      return FenceState.conflict("There is no such store or erasure");
+    }
+    String subject = log.get(position).getSubject();
+    int node = Registry.owner(store, subject).number();
+    Leftovers left = records.leftovers(node, position);
+    if (Leftover.isDeclared(left, spelling)) {
+      return Outcome.newBuilder();
+    }
+    if (!left.getStoredAsList().contains(spelling)) {
+      return FenceState.conflict(
+          store.getStore() + " has not reported that it holds this id as " + spelling);
+    }
+    OtherSubject.Builder word =
+        OtherSubject.newBuilder()
+            .setPosition(position)
+            .setStoredAs(spelling)
+            .setBy(intent.getBy())
+            .setAtMs(intent.getAtMs())
+            .setReason(declaration.getReason());
+    Leftovers next = left.toBuilder().addOtherSubjects(word).build();
+    records.put(node, position, next);
+    events.add(
+        event("other_subject_declared", intent, store.getStore(), position)
+            .putDetails("stored_as", spelling)
+            .putDetails("reason", declaration.getReason()));
+    excuse(store.getStore(), next);
+    return Outcome.newBuilder();
+  }
+
+  private NodeState inspected(Member member, NodeState node, Inspected found, long atMs) {
+    Positions logged = Positions.range(1, log.position());
+    Positions verified = Positions.from(found.getVerified()).intersect(logged);
+    if (found.hasCoverage()) {
+      records.putCoverage(member.number(), found.getCoverageId(), found.getCoverage());
+    }
+    records.putVerified(member.number(), verified, atMs, found.getCoverageId());
+    Map<Long, Finding> findings = new TreeMap<>();
+    records
+        .withLeftovers(member.number(), verified)
+        .forEach(position -> findings.put(position, Finding.getDefaultInstance()));
+    for (Remainder left : found.getRemaindersList()) {
+      if (logged.contains(left.getPosition())) {
+        findings.put(left.getPosition(), left.getFinding());
+      }
+    }
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    findings.forEach(
+        (position, finding) -> {
+          if (finding.getRetainedCount() == 0) {
+            noteEnd(
+                position,
+                records.leftovers(member.number(), position),
+                found.getStoreNowMs(),
+                next);
+          }
+          Leftovers left = update(member, node, position, finding, atMs);
+          if (!verified.contains(position)) {
+            excuse(member.store().getStore(), left);
+          }
+        });
+    orders.change(
+        member.store().getStore(),
+        directives -> {
+          List<OtherSubject> needed =
+              directives.getOtherSubjectsList().stream()
+                  .filter(word -> !verified.contains(word.getPosition()))
+                  .toList();
+          directives.clearOtherSubjects().addAllOtherSubjects(needed);
+        });
+    unpurge(node, Positions.from(found.getAgain()), atMs, next);
+    return node.keeping(next);
+  }
+
+  private Leftovers update(
+      Member member, NodeState node, long position, Finding finding, long atMs) {
+    Leftovers before = records.leftovers(member.number(), position);
+    boolean keeps = finding.getRetainedCount() > 0;
+    boolean ends = !keeps && before.getRetainedCount() > 0;
+    Leftovers after =
+        before.toBuilder()
+            .clearRetained()
+            .addAllRetained(finding.getRetainedList())
+            .clearStoredAs()
+            .addAllStoredAs(finding.getStoredAsList())
+            .setRetentionEndedAtMs(keeps ? 0 : ends ? atMs : before.getRetentionEndedAtMs())
+            .setRetentionEndedIncarnation(
+                ends ? node.incarnation() : before.getRetentionEndedIncarnation())
+            .build();
+    records.put(member.number(), position, after);
+    if (ends && !records.isRetained(position)) {
+      events.add(event("retention_ended", by(member, atMs), member.store().getStore(), position));
+    }
+    return after;
+  }
+
+  /** Records enough for a node to tell, from its reminders, that a restore has undone the end. */
+  private static void noteEnd(
+      long position, Leftovers before, long nowMs, NodeCustody.Builder next) {
+    long untilMs =
+        before.getRetainedList().stream().mapToLong(Retained::getUntilMs).max().orElse(0);
+    if (untilMs > nowMs) {
+      next.setEndedEarly(
+              Positions.from(next.getEndedEarly()).plus(Positions.of(position)).toMessage())
+          .setEndedEarlyUntilMs(Math.max(next.getEndedEarlyUntilMs(), untilMs));
+    } else if (untilMs > next.getRetentionEndedThroughMs()) {
+      next.setRetentionEndedThroughMs(untilMs);
+      if (untilMs >= next.getEndedEarlyUntilMs()) {
+        next.clearEndedEarly();
+      }
+    }
+  }
+
+  /** Tells the store of an erasure's declarations, also when a restore has made it ask again. */
+  private void excuse(String store, Leftovers left) {
+    for (OtherSubject word : left.getOtherSubjectsList()) {
+      OtherSubject order = word.toBuilder().clearBy().clearAtMs().clearReason().build();
+      orders.change(
+          store,
+          directives -> {
+            if (!directives.getOtherSubjectsList().contains(order)) {
+              directives.addOtherSubjects(order).setRetries(directives.getRetries() + 1);
+            }
+          });
+    }
+  }
+
+  private NodeState faulted(Member member, NodeState node, FaultReport report, long atMs) {
+    alerts.faulted(member, report.getFaultsList(), atMs);
+    NodeCustody.Builder next =
+        node.kept().record().toBuilder()
+            .clearFaults()
+            .addAllFaults(report.getFaultsList())
+            .setRepairedAtMs(report.getRepairedAtMs());
+    Positions fresh = withdraw(node, Positions.from(report.getWithdrawn()), atMs, next);
+    if (!fresh.isEmpty()) {
+      String why =
+          report.getFaultsCount() == 0
+              ? "The store took in rows that earlier sweeps may not have covered"
+              : StoreFaults.sentence(report.getFaultsList());
+      long number =
+          events.add(
+              Events.of("confirmations_withdrawn", by(member, atMs))
+                  .setStore(member.store().getStore())
+                  .putDetails("why", why));
+      records.putWithdrawal(
+          member.number(),
+          number,
+          Withdrawal.newBuilder()
+              .setAtMs(atMs)
+              .setWhy(why)
+              .setPositions(fresh.toMessage())
+              .build());
+    }
+    return node.keeping(next);
+  }
+
+  private NodeState stuck(Member member, NodeState node, Positions positions, long atMs) {
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    for (long position : withdraw(node, positions, atMs, next).stream().toArray()) {
+      String why = progress.totals(member.number(), position).getLastError();
+      Leftovers.Builder left = records.leftovers(member.number(), position).toBuilder();
+      if (left.addWithdrawals(Withdrawal.newBuilder().setAtMs(atMs).setWhy(why))
+              .getWithdrawalsCount()
+          > WITHDRAWALS_LISTED) {
+        left.removeWithdrawals(0);
+      }
+      records.put(member.number(), position, left.build());
+      events.add(
+          event("confirmations_withdrawn", by(member, atMs), member.store().getStore(), position)
+              .putDetails("why", why));
+    }
+    return node.keeping(next);
+  }
+
+  /** Gives those of the positions that had been confirmed and not yet withdrawn. */
+  private static Positions withdraw(
+      NodeState node, Positions positions, long atMs, NodeCustody.Builder next) {
+    Positions before = Positions.from(next.getWithdrawn());
+    Positions fresh = positions.intersect(node.progress()).minus(before);
+    next.setWithdrawn(before.plus(fresh).toMessage());
+    unpurge(node, fresh, atMs, next);
+    CustodyLedger.soilPasses(next, fresh);
+    return fresh;
+  }
+
+  private static void unpurge(
+      NodeState node, Positions positions, long atMs, NodeCustody.Builder next) {
+    if (!positions.isEmpty()) {
+      CustodyLedger.owePurge(
+          next.setPurged(node.kept().purged().minus(positions).toMessage()), atMs);
+    }
+  }
+
+  private static Intent by(Member member, long atMs) {
+    return Intent.newBuilder().setBy(member.name()).setAtMs(atMs).build();
+  }
+
+  private Event.Builder event(String type, Intent intent, String store, long position) {
+    return Events.of(type, intent)
+        .setSubject(log.get(position).getSubject())
+        .setStore(store)
+        .putDetails("erasure_id", Long.toString(position));
+  }
+}

@@ -1,0 +1,74 @@
+import { h } from "./dom.js";
+import { count, moment } from "./format.js";
+import { card, code, column, notice, numeric, table } from "./widgets.js";
+
+export const faultName = ({ kind, name }) => `${kind.replaceAll("_", " ")} ${name}`;
+
+const FAULT_COLUMNS = [
+  column("Node", (a) => a.node),
+  column("Fault", (a) => h("strong", null, faultName(a.fault))),
+  column("Detail", (a) => a.fault.detail),
+  column("Erasures", (a) =>
+    a.fault.may_hold_erased_rows ? "All are partial" : "New ones stay partial",
+  ),
+];
+
+const KEPT_COLUMNS = [
+  column("Store", (k) => k.store),
+  column("Table", (k) => code(k.table)),
+  numeric("Rows", (k) => k.rows),
+  column("Why", (k) => k.why),
+  column("Until", (k) => moment(k.until)),
+];
+
+const TABLE_COLUMNS = [
+  column("Store", (t) => t.store),
+  column("Table", (t) => code(t.table)),
+  numeric("Deleted", (t) => t.deleted),
+  numeric("Anonymized", (t) => t.anonymized),
+  numeric("Left for another owner", (t) => t.shared),
+  column(
+    "Kept",
+    (t) => t.kept > 0 && [`${count(t.kept, "row")} (${t.why_kept}) until `, moment(t.kept_until)],
+  ),
+  column("Blocking", (t) => t.blocking > 0 && `${count(t.blocking, "row")}: ${t.why_blocking}`),
+];
+
+export function faultsCard(alerts) {
+  const faults = alerts.filter((alert) => alert.fault);
+  return (
+    faults.length > 0 && card("Faults that stop erasures and exports", table(FAULT_COLUMNS, faults))
+  );
+}
+
+export function keptCard({ retained }) {
+  return retained.length > 0 && card("Kept rows", table(KEPT_COLUMNS, retained));
+}
+
+/** Takes the stores of a preview or of an erasure. */
+export function spellingNotices(stores) {
+  return Object.entries(stores).flatMap(([name, store]) =>
+    store.stored_as.map((id) =>
+      notice(
+        "bad",
+        `${name} has rows under the id `,
+        code(id),
+        ", which this erasure does not touch. Erase that id if it is the same person. If it is not, say so with ",
+        code("cenotaph other-subject"),
+        ".",
+      ),
+    ),
+  );
+}
+
+export function previewDetails(stores) {
+  const entries = Object.entries(stores);
+  const tables = entries.flatMap(([store, said]) => said.tables.map((t) => ({ ...t, store })));
+  return [
+    spellingNotices(stores),
+    entries.flatMap(([name, { faults }]) =>
+      faults.map((fault) => notice("bad", `${name}: ${faultName(fault)}. ${fault.detail}`)),
+    ),
+    tables.length > 0 && table(TABLE_COLUMNS, tables),
+  ];
+}
