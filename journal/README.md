@@ -30,6 +30,7 @@ describes the product as it is.
 - [A snapshot that takes long to send](slow-transfers.md)
 - [Recovering the authority](authority-recovery.md)
 - [Legal holds, and the record of every control](legal-holds.md)
+- [Kept rows, and faults that fail closed](kept-rows.md)
 - [Getting revocations to every node](tokens.md)
 - [Webhooks without a queue](webhooks.md)
 

@@ -89,7 +89,7 @@ public final class KeepingStore implements ExternalStore, RetainingEngine, Inspe
 
   private long sweep(String subject) {
     boolean due = dueAtMs(CHECKS, subject) <= System.currentTimeMillis();
-    return (delete(ACCOUNTS, subject) ? 1 : 0) + (due && delete(CHECKS, subject) ? 1 : 0);
+    return (delete(ACCOUNTS, subject) ? 1L : 0) + (due && delete(CHECKS, subject) ? 1 : 0);
   }
 
   @Override

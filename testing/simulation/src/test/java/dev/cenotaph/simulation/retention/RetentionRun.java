@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 final class RetentionRun {
   private static final List<String> SUBJECTS = List.of("ann", "bob", "cat", "dan", "eve");
   private static final Duration FAULTS_FOR = Duration.ofSeconds(40);
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private record Standing(List<Erasure> erasures, Set<Long> retained, NodeCustody custody) {}
 
