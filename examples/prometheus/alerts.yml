@@ -16,7 +16,7 @@ groups:
         expr: cenotaph_node_diverged == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} holds fences that the authority lacks"
+          summary: "{{ $labels.instance }} has seen changes that the authority lacks"
           runbook: An authority machine is lost
       - alert: CenotaphNoLeader
         expr: max(cenotaph_authority_leader) == 0
@@ -50,8 +50,12 @@ groups:
         expr: min(delta(cenotaph_lapses_recorded[1h])) > 0
         labels: {severity: page}
         annotations: {summary: Rows of an erased subject were found; search the audit trail for type lapse}
+      - alert: CenotaphAuthorityRolledBack
+        expr: max(cenotaph_authority_rolled_back) == 1
+        labels: {severity: page}
+        annotations: {summary: The authority is on old disks and erases nobody; run cenotaph recover}
       - alert: CenotaphHoldsUnconfirmed
-        expr: max(cenotaph_holds_unconfirmed) == 1
+        expr: max(cenotaph_holds_unconfirmed) > max(cenotaph_authority_rolled_back)
         labels: {severity: page}
         annotations: {summary: Erasures are refused since a recovery; check the holds and run cenotaph hold confirm}
       - alert: CenotaphPurgeOverdue

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.protocol.v1.AttestReply;
+import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -35,6 +37,8 @@ public interface AuthorityLink {
   CompletionStage<ReceiptReply> confirm(int member, Receipt receipt);
 
   CompletionStage<LogHead> head(int member);
+
+  CompletionStage<AttestReply> attest(int member, Attestation request);
 
   CompletionStage<RecordReply> record(int member, RefusalBatch batch);
 }

@@ -7,7 +7,9 @@ public enum Condition {
   /** Its data predates erasures that it must have swept, and it is sweeping them. */
   QUARANTINED,
   SERVING,
-  /** The authority's fence log does not continue this node's copy. An operator must act. */
+  /**
+   * The authority has forgotten fences or other history that this node saw. It must be recovered.
+   */
   DIVERGED,
   /** Another process has started as this node. This is final. */
   SUPERSEDED,

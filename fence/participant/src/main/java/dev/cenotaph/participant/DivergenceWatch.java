@@ -6,7 +6,8 @@ import dev.cenotaph.protocol.v1.LogHead;
 import java.time.Duration;
 
 /**
- * Notices when the authority has forgotten or changed a fence that this node holds. Gate loop only.
+ * Notices when the authority has forgotten or changed a fence that this node holds, or anything
+ * else that its {@link Witness} saw. Gate loop only.
  *
  * <p>A node may briefly be ahead of most members, so barrier replies only raise a suspicion. The
  * verdict comes from a leader-confirmed read begun afterwards.
@@ -19,12 +20,19 @@ final class DivergenceWatch {
   private final AuthorityCalls calls;
   private final FenceLog fences;
   private final Quorum quorum;
+  private final Witness witness;
   private long calmAt;
   private boolean asking;
   private boolean diverged;
 
   DivergenceWatch(
-      Loop loop, AuthorityLink link, AuthorityCalls calls, FenceLog fences, Quorum quorum) {
+      Loop loop,
+      AuthorityLink link,
+      AuthorityCalls calls,
+      FenceLog fences,
+      Quorum quorum,
+      Witness witness) {
+    this.witness = witness;
     this.loop = loop;
     this.link = link;
     this.calls = calls;
@@ -34,7 +42,7 @@ final class DivergenceWatch {
   }
 
   boolean diverged() {
-    return diverged;
+    return diverged || witness.forgotten();
   }
 
   void tick() {

@@ -5,6 +5,8 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
+import dev.cenotaph.protocol.v1.AttestReply;
+import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.HeadRequest;
@@ -16,6 +18,7 @@ import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.WitnessGrpc;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
@@ -85,6 +88,11 @@ final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   @Override
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
     return members.get(member).call(ParticipationGrpc.getConfirmMethod(), receipt);
+  }
+
+  @Override
+  public CompletionStage<AttestReply> attest(int member, Attestation request) {
+    return members.get(member).call(WitnessGrpc.getAttestMethod(), request);
   }
 
   @Override

@@ -68,7 +68,8 @@ final class Wiring {
     } else {
       mirror = null;
     }
-    divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum());
+    Witness witness = new Witness(loop, identity, env);
+    divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum(), witness);
     Admission admission = new Admission(loop, new Judge(fences), drain, pace, audit, env.metrics());
     gate = new FencedGate(loop, settings, admission, rhythm, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.AttestReply;
+import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
@@ -145,6 +147,11 @@ final class ScriptedAuthority implements AuthorityLink {
     reports.addAll(receipt.getReportsList());
     Standing standing = standing(receipt.getFrom());
     return completedFuture(ReceiptReply.newBuilder().setStanding(standing).build());
+  }
+
+  @Override
+  public CompletionStage<AttestReply> attest(int member, Attestation request) {
+    return new CompletableFuture<>();
   }
 
   @Override

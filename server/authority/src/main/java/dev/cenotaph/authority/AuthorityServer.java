@@ -16,6 +16,7 @@ import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
 import dev.cenotaph.authority.rpc.RemotePeer;
 import dev.cenotaph.authority.rpc.TokensService;
+import dev.cenotaph.authority.rpc.WitnessService;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Peer;
@@ -74,6 +75,7 @@ public final class AuthorityServer implements AutoCloseable {
             List.of(
                 replication.service(),
                 new PeerService(logic),
+                new WitnessService(logic.witnesses()),
                 new TokensService(node, own(new ThreadLoop("roll")), fences, authority.controls()),
                 new SurvivorService(config, replication),
                 new ParticipationService(logic, new NodeEvents(audit)::record),

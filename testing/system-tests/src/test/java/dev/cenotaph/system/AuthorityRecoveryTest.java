@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
@@ -224,7 +225,8 @@ class AuthorityRecoveryTest {
 
   @Test
   void storesNoticeOldDisksAndRejoinWithoutARestart() throws IOException {
-    rollBackTheDisksAfterErasing("ann");
+    rollBackTheDisksAfter(() -> cluster.awaitComplete(cluster.erase("ann")));
+    awaitDiverged();
     long pid = cluster.node(LEDGER).pid().orElseThrow();
     assertThat(cluster.put(LEDGER, "bo", 1, "more").status()).isEqualTo(503);
 
@@ -240,8 +242,16 @@ class AuthorityRecoveryTest {
   void aForkIsRefusedAndOnceOverruledLosesNoTombstone() throws IOException {
     cluster.awaitComplete(cluster.erase("cy"));
     String backup = backup();
-    rollBackTheDisksAfterErasing("ann");
+    rollBackTheDisksAfter(
+        () -> {
+          cluster.awaitComplete(cluster.erase("ann"));
+          List.of(LEDGER, COPY).forEach(store -> cluster.node(store).kill());
+        });
+    // Only an operator's word, with no store to gainsay it, lets old disks take an erasure.
+    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
     assertThat(cluster.erase("bo")).isEqualTo("2");
+    cluster.processes.startAll();
+    awaitDiverged();
 
     bringToGates();
     assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
@@ -275,17 +285,41 @@ class AuthorityRecoveryTest {
     assertErased("ann");
   }
 
-  /** Copies the disks by hand, erases, and puts the copies back. */
-  private void rollBackTheDisksAfterErasing(String subject) throws IOException {
+  @Test
+  void oldDisksThatLackOnlyAHoldEraseNobodyUntilTheyAreRecovered() throws IOException {
+    rollBackTheDisksAfter(() -> hold("ann"));
+
+    assertThat(cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).expect(409).body())
+        .contains("cenotaph recover");
+    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(409);
+    assertThat(events("authority_rolled_back")).hasSize(1);
+    assertThatThrownBy(cluster.processes::up).hasMessageContaining("disks are old");
+
+    bringToGates();
+    run(0, "recover", "authority-0");
+    hold("ann");
+    run(0, "hold", "confirm");
+    cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).expect(423);
+    cluster.awaitComplete(cluster.erase("bo"));
+    cluster.awaitCount(LEDGER, "ann", 1);
+  }
+
+  /** Copies the disks by hand, makes changes, and puts the copies back. */
+  private void rollBackTheDisksAfter(Runnable changes) throws IOException {
     List<Path> disks = new ArrayList<>();
     for (String node : AUTHORITY) {
       disks.add(cluster.copyDisk(node));
     }
-    cluster.awaitComplete(cluster.erase(subject));
+    changes.run();
     for (String node : AUTHORITY) {
       cluster.swapDisk(node, disks.remove(0));
     }
-    cluster.processes.startAll();
+    for (String node : AUTHORITY) {
+      cluster.node(node).start();
+    }
+  }
+
+  private void awaitDiverged() {
     for (String store : List.of(LEDGER, COPY)) {
       soon().until(() -> status(store).contains("diverged"));
     }

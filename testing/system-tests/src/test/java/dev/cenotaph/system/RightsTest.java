@@ -71,10 +71,12 @@ class RightsTest {
           Participation/Record: copy-0 notes-0
           Participation/Start: copy-0 notes-0
           Peer/AwaitApplied: authority-1
+          Peer/Cleared: authority-1
           Survivor/Admit: authority-1
           Survivor/Fetch: authority-1
           Survivor/Survey: authority-1
           Tokens/Watch: authority-1 copy-0 notes-0
+          Witness/Attest: copy-0 notes-0
           """,
           LEDGER,
           """
@@ -177,7 +179,8 @@ class RightsTest {
     "Participation/Start, ledger-0, notes",
     "Participation/Confirm, ledger-0, notes",
     "Participation/Record, ledger-0, notes",
-    "Participation/Record, notes-0, ledger"
+    "Participation/Record, notes-0, ledger",
+    "Witness/Attest, ledger-0, notes"
   })
   void aNodeSpeaksForNoOtherNodeOrStore(String call, String node, String store) {
     ManagedChannel channel =

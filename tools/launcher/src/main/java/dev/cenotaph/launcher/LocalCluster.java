@@ -131,7 +131,15 @@ public final class LocalCluster {
         nodes().stream()
             .collect(Collectors.partitioningBy(node -> retired.contains(storeOf(node))));
     stop(Objects.requireNonNull(byRetirement.get(true)));
-    await(Objects.requireNonNull(byRetirement.get(false)), LocalNode::isReady);
+    List<LocalNode> inService = Objects.requireNonNull(byRetirement.get(false));
+    await(inService, node -> node.isReady() || node.isDiverged());
+    for (LocalNode node : inService) {
+      if (storeOf(node) != null && node.isDiverged()) {
+        throw new NotReadyException(
+            node.name()
+                + " has seen changes that the authority lacks, so the authority's disks are old. Every node is still running; see \"cenotaph recover --help\"");
+      }
+    }
   }
 
   private @Nullable String storeOf(LocalNode node) {

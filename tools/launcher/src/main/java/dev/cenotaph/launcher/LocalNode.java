@@ -12,6 +12,7 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Trust;
 import java.io.File;
 import java.io.IOException;
@@ -123,7 +124,7 @@ public final class LocalNode {
 
   /** Whether {@code /readyz} answers 200, from this cluster and not a stranger on the port. */
   public boolean isReady() {
-    try (InputStream body = probe().getInputStream()) {
+    try (InputStream body = probe("/readyz").getInputStream()) {
       return new String(body.readAllBytes(), UTF_8).contains(layout.cluster().clusterId());
     } catch (IOException notYet) {
       return false;
@@ -133,15 +134,28 @@ public final class LocalNode {
   /** Whether it has started up far enough to answer, if only that it waits for other nodes. */
   boolean isListening() {
     try {
-      return probe().getResponseCode() > 0;
+      return probe("/readyz").getResponseCode() > 0;
     } catch (IOException notYet) {
       return false;
     }
   }
 
-  private HttpURLConnection probe() throws IOException {
-    URI readyz = URI.create(layout.spec(name).http() + "/readyz");
-    HttpURLConnection probe = (HttpURLConnection) readyz.toURL().openConnection(Proxy.NO_PROXY);
+  /** Whether a store node says that it has seen history which the authority lacks. */
+  boolean isDiverged() {
+    try {
+      HttpURLConnection status = probe("/v1/status");
+      status.setRequestProperty("Authorization", "Bearer " + layout.cluster().tokens().operator());
+      try (InputStream body = status.getInputStream()) {
+        return Json.MAPPER.readTree(body).path("not_serving").asText().endsWith("diverged");
+      }
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
+  private HttpURLConnection probe(String path) throws IOException {
+    URI url = URI.create(layout.spec(name).http() + path);
+    HttpURLConnection probe = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     if (probe instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(tls.get());
     }

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.rpc;
 
+import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.ClearedRequest;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.service.AuthorityNode;
@@ -13,6 +15,13 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
 
   public PeerService(AuthorityNode node) {
     this.node = node;
+  }
+
+  @Override
+  public void cleared(ClearedRequest request, StreamObserver<ClearedReply> reply) {
+    Callers.require(Role.NODE);
+    reply.onNext(ClearedReply.newBuilder().setCleared(node.witnesses().cleared()).build());
+    reply.onCompleted();
   }
 
   @Override

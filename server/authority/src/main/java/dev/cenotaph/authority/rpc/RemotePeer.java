@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.rpc;
 
+import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.ClearedRequest;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.service.Peer;
@@ -29,6 +31,14 @@ public final class RemotePeer implements Peer, AutoCloseable {
     Revision wanted = Revision.newBuilder().setNumber(revision).build();
     return UnaryCalls.call(channel, PeerGrpc.getAwaitAppliedMethod(), wanted, DEADLINE)
         .thenApply(Revision::getNumber);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> cleared() {
+    channel.resetConnectBackoff();
+    return UnaryCalls.call(
+            channel, PeerGrpc.getClearedMethod(), ClearedRequest.getDefaultInstance(), DEADLINE)
+        .thenApply(ClearedReply::getCleared);
   }
 
   @Override

@@ -18,14 +18,21 @@ final class Access {
 
   private final Loop readLoop;
   private final Replica replica;
-  private final Proposer proposer;
+  private final Function<Change, CompletableFuture<Outcome>> proposer;
+  private final Witnesses witnesses;
   private final Majority majority;
   private final Bootstrap bootstrap;
   private final Budget reads =
       new Budget(READS_IN_FLIGHT, () -> UnavailableException.tooMany("reads"));
 
   Access(
-      Loop readLoop, Replica replica, Proposer proposer, Majority majority, Bootstrap bootstrap) {
+      Loop readLoop,
+      Replica replica,
+      Function<Change, CompletableFuture<Outcome>> proposer,
+      Majority majority,
+      Witnesses witnesses,
+      Bootstrap bootstrap) {
+    this.witnesses = witnesses;
     this.readLoop = readLoop;
     this.replica = replica;
     this.proposer = proposer;
@@ -39,20 +46,33 @@ final class Access {
 
   /** Answers at the commit. Only for a change whose outcome reveals no fence. */
   CompletableFuture<Outcome> commit(Change change) {
-    return ifReady(() -> proposer.propose(change));
+    return ifReady(() -> proposer.apply(change));
   }
 
   /** Answers once a majority has applied the change. A conflict waits too: it reveals a fence. */
   CompletableFuture<Outcome> acknowledge(Change change) {
     return commit(change)
         .thenCompose(outcome -> majority.once(outcome.getRevision(), outcome))
-        .thenApply(
+        .thenCompose(
             outcome -> {
               if (outcome.hasConflict()) {
                 throw new ConflictException(outcome.getConflict());
               }
-              return outcome;
+              return needsWitnesses(change, outcome)
+                  ? witnesses.await(outcome.getMark()).thenApply(held -> outcome)
+                  : CompletableFuture.completedFuture(outcome);
             });
+  }
+
+  /** Fences reach the stores by themselves, and no erasure may wait for a store. */
+  private static boolean needsWitnesses(Change change, Outcome outcome) {
+    return switch (change.getKindCase()) {
+      case ERASE ->
+          outcome.getErased().getResultsList().stream()
+              .anyMatch(result -> result.getHeldRequest() != 0);
+      case CONTROL, REGISTER, RETIRE, PURGE -> true;
+      default -> false;
+    };
   }
 
   /** Reads all that was committed before the call, and answers once a majority has applied it. */

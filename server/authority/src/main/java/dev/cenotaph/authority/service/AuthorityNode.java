@@ -17,6 +17,7 @@ public final class AuthorityNode {
 
   private final Majority majority;
   private final Barriers barriers;
+  private final Witnesses witnesses;
   private final Participants participants;
   private final Authority operations;
 
@@ -28,7 +29,16 @@ public final class AuthorityNode {
         new Proposer(loops.changes, replica.group(), revision -> majority.once(revision, true));
     Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
     barriers = new Barriers(loops.changes, replica, leases, majority::refresh);
-    Access access = new Access(loops.reads, replica, proposer, majority, bootstrap);
+    Clearance clearance = new Clearance(loops.changes, replica, peers);
+    witnesses = new Witnesses(loops.changes, replica, clearance, cluster.id());
+    Access access =
+        new Access(
+            loops.reads,
+            replica,
+            change -> clearance.admit(change, proposer::propose),
+            majority,
+            witnesses,
+            bootstrap);
     participants = new Participants(access, cluster.id());
     operations =
         new Operations(
@@ -41,6 +51,7 @@ public final class AuthorityNode {
           // Catching up changes no state, so no watcher has told these two.
           majority.refresh();
           barriers.announce();
+          witnesses.begin(access);
         });
   }
 
@@ -50,6 +61,10 @@ public final class AuthorityNode {
 
   public Participants participants() {
     return participants;
+  }
+
+  public Witnesses witnesses() {
+    return witnesses;
   }
 
   public Barriers barriers() {

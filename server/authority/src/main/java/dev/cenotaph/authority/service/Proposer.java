@@ -17,8 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ final class Proposer {
   private final LongFunction<CompletableFuture<?>> applied;
   private final Lane erasures = new Lane("erasures", ERASURE_BYTES_IN_FLIGHT);
   private final Lane others = new Lane("changes", OTHER_BYTES_IN_FLIGHT);
+  private final RandomGenerator markIds;
   private int inFlight;
 
   /** {@code applied} ends once a majority has applied a revision, or fails after a while. */
@@ -61,6 +64,8 @@ final class Proposer {
     this.applied = applied;
     this.loop = loop;
     this.group = group;
+    // Seeded by the clocks, so that a simulation repeats. An id need only differ from a lost one.
+    markIds = new SplittableRandom(Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos());
   }
 
   /** Gives the outcome once the change is committed. Any thread may call. */
@@ -87,7 +92,10 @@ final class Proposer {
       return;
     }
     Command.Builder command =
-        Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(loop.epochMillis());
+        Command.newBuilder()
+            .setFormat(FenceState.FORMAT)
+            .setAtMs(loop.epochMillis())
+            .setMarkId(markIds.nextLong() | 1);
     batch.forEach(proposal -> command.addChanges(proposal.change));
     inFlight++;
     group

@@ -12,6 +12,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.PositionSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class ControlLedger {
   private long audited;
   private long reopenings;
   private long recoveredIn;
+  private Mark mark;
 
   /** Null after a change. One that writes an event need not say so. */
   private @Nullable ControlView view;
@@ -59,6 +61,7 @@ final class ControlLedger {
     audited = saved.getAudited();
     reopenings = saved.getReopenings();
     recoveredIn = saved.getRecoveredIn();
+    mark = saved.getMark();
   }
 
   HoldLedger holds() {
@@ -85,6 +88,7 @@ final class ControlLedger {
               .addAllDeliveries(deliveries.values())
               .putAllNewcomers(newcomers)
               .setRecoveredIn(recoveredIn)
+              .setMark(mark)
               .build();
       view = new ControlView(records, holds.book(), rest);
     }
@@ -103,6 +107,16 @@ final class ControlLedger {
     Outcome.Builder outcome = dispatch(control, registry, intent);
     records.put(control.getOnce(), outcome.build());
     return outcome;
+  }
+
+  /** Gives a command that has just been applied its place in the history, and gives its number. */
+  long mark(long id) {
+    if (id != 0) {
+      mark = Mark.newBuilder().setNumber(mark.getNumber() + 1).setId(id).build();
+      records.put(mark);
+      view = view == null ? null : view.at(mark);
+    }
+    return mark.getNumber();
   }
 
   /** Takes in the entries that now end the fence log. */
@@ -137,6 +151,7 @@ final class ControlLedger {
 
   void recovered(Intent intent, long revision) {
     recoveredIn = revision;
+    mark = Mark.newBuilder().setNumber(revision).build();
     tokens.leap(revision);
     holds.recovered(intent);
     view = null;
@@ -150,7 +165,15 @@ final class ControlLedger {
       case PLACE -> holds.place(control.getPlace(), intent);
       case LIFT -> holds.lift(control.getLift(), intent);
       case CANCEL -> holds.cancel(control.getCancel(), intent, revision);
-      case CONFIRM_HOLDS -> holds.confirm(intent);
+      case CONFIRM_HOLDS -> holds.confirm(intent, control.getUnwitnessed());
+      case FORGOTTEN -> {
+        // A late copy of the change may follow the recovery that it led to.
+        if (!view().remembers(control.getForgotten().getMark())) {
+          holds.contradicted(control.getForgotten().getNode(), intent);
+          view = null;
+        }
+        yield Outcome.newBuilder();
+      }
       case EXPIRE -> {
         holds.expire(intent);
         yield Outcome.newBuilder();

@@ -13,6 +13,7 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Mark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,14 +22,15 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
- * Holds, held requests, events and their indexes, in the table that {@link ProgressTable} uses.
- * Their kinds are capital letters, so that the two never meet.
+ * Holds, held requests, events, marks and their indexes, in the table that {@link ProgressTable}
+ * uses. Their kinds are capital letters, so that the two never meet.
  */
 final class ControlRecords {
   private static final byte HOLD = 'H';
   private static final byte REQUEST = 'R';
   private static final byte EVENT = 'E';
   private static final byte OUTCOME = 'O';
+  private static final byte MARK = 'M';
 
   /** Finds ranges of numbers by a text, newest first. */
   enum Index {
@@ -64,6 +66,15 @@ final class ControlRecords {
 
   void put(String once, Outcome outcome) {
     table.put(prefix(OUTCOME, once), outcome.toByteArray());
+  }
+
+  void put(Mark mark) {
+    table.put(ProgressTable.key(MARK, 0, mark.getNumber()), Longs.toByteArray(mark.getId()));
+  }
+
+  boolean has(Mark mark) {
+    return Arrays.equals(
+        table.get(ProgressTable.key(MARK, 0, mark.getNumber())), Longs.toByteArray(mark.getId()));
   }
 
   Hold hold(long number) {

@@ -4,6 +4,7 @@ import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Mark;
 import java.util.List;
 
 /** The holds, tokens, alerts, events and deliveries of one {@link View}. */
@@ -34,11 +35,26 @@ public final class ControlView {
         .toList();
   }
 
+  /**
+   * Whether a mark belongs to this history. So does any from before the last recovery, which
+   * assumed that anything might have been lost.
+   */
+  public boolean remembers(Mark mark) {
+    long number = mark.getNumber();
+    return mark.equals(saved.getMark())
+        || number <= saved.getRecoveredIn()
+        || (number <= saved.getMark().getNumber() && records.has(mark));
+  }
+
   public Deliveries deliveries(String endpoint) {
     return saved.getDeliveriesList().stream()
         .filter(done -> done.getEndpoint().equals(endpoint))
         .findFirst()
         .orElse(Deliveries.getDefaultInstance());
+  }
+
+  ControlView at(Mark mark) {
+    return new ControlView(records, holds, saved.toBuilder().setMark(mark).build());
   }
 
   ControlRecords records() {

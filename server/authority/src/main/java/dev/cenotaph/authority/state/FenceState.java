@@ -115,9 +115,10 @@ public final class FenceState {
               change,
               Intent.newBuilder().setBy(change.getBy()).setAtMs(command.getAtMs()).build()));
     }
+    long mark = controls.mark(command.getMarkId());
     view = newView();
     Answer.Builder answer = Answer.newBuilder();
-    outcomes.forEach(outcome -> answer.addOutcomes(outcome.setRevision(revision)));
+    outcomes.forEach(outcome -> answer.addOutcomes(outcome.setRevision(revision).setMark(mark)));
     return answer.build().toByteString();
   }
 
@@ -125,7 +126,7 @@ public final class FenceState {
     return switch (change.getKindCase()) {
       case ERASE ->
           controls.holds().unconfirmed()
-              ? conflict(HoldLedger.UNCONFIRMED)
+              ? conflict(controls.holds().whyUnconfirmed())
               : new EraseJudge(log, records, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));

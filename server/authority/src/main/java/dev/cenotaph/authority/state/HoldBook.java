@@ -32,8 +32,15 @@ public final class HoldBook {
   private final Numbers numbers;
   private final long nextExpiryMs;
   private final boolean unconfirmed;
+  private final String contradictedBy;
 
-  HoldBook(ControlRecords records, Numbers numbers, long nextExpiryMs, boolean unconfirmed) {
+  HoldBook(
+      ControlRecords records,
+      Numbers numbers,
+      long nextExpiryMs,
+      boolean unconfirmed,
+      String contradictedBy) {
+    this.contradictedBy = contradictedBy;
     this.records = records;
     this.numbers = numbers;
     this.nextExpiryMs = nextExpiryMs;
@@ -56,7 +63,17 @@ public final class HoldBook {
 
   /** Whether erasures are refused until an operator has confirmed the holds. */
   public boolean unconfirmed() {
-    return unconfirmed;
+    return unconfirmed || !contradictedBy.isEmpty();
+  }
+
+  /** What to tell an operator, if a store node has shown that the authority's disks are old. */
+  public Optional<String> rollback() {
+    return contradictedBy.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "The authority is on old disks: "
+                + contradictedBy
+                + " has seen changes that it lacks, which may include legal holds. It erases nobody until you run \"cenotaph recover\"");
   }
 
   public Optional<Hold> hold(long number) {
@@ -111,6 +128,7 @@ public final class HoldBook {
         .setWaiting(numbers.waiting.toMessage())
         .setCancelled(numbers.cancelled.toMessage())
         .setUnconfirmed(unconfirmed)
+        .setContradictedBy(contradictedBy)
         .build();
   }
 }

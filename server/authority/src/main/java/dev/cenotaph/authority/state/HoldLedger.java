@@ -30,7 +30,7 @@ import java.util.function.BiConsumer;
  */
 final class HoldLedger {
   static final int HOLDS_PER_SUBJECT = 100;
-  static final String UNCONFIRMED =
+  private static final String UNCONFIRMED =
       "The authority was recovered and may have lost legal holds, so it erases nobody. Check the"
           + " holds, confirm them in the console or with \"cenotaph hold confirm\", and ask again";
 
@@ -58,6 +58,7 @@ final class HoldLedger {
   private final NumberSet waiting;
   private final NumberSet cancelled;
   private boolean unconfirmed;
+  private String contradictedBy;
 
   HoldLedger(
       SavedHolds saved,
@@ -75,6 +76,7 @@ final class HoldLedger {
     waiting = new NumberSet(saved.getWaiting());
     cancelled = new NumberSet(saved.getCancelled());
     unconfirmed = saved.getUnconfirmed();
+    contradictedBy = saved.getContradictedBy();
     active.all().stream().mapToObj(records::hold).forEach(this::remember);
     waiting.all().stream().forEach(n -> waitingBySubject.put(records.request(n).getSubject(), n));
     cancelled.all().stream()
@@ -83,16 +85,21 @@ final class HoldLedger {
   }
 
   HoldBook book() {
-    long nextExpiryMs = unconfirmed || expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
+    long nextExpiryMs = unconfirmed() || expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
     return new HoldBook(
         records,
         new HoldBook.Numbers(holds, requests, active.all(), waiting.all(), cancelled.all()),
         nextExpiryMs,
-        unconfirmed);
+        unconfirmed,
+        contradictedBy);
   }
 
   boolean unconfirmed() {
-    return unconfirmed;
+    return unconfirmed || !contradictedBy.isEmpty();
+  }
+
+  String whyUnconfirmed() {
+    return book().rollback().orElse(UNCONFIRMED);
   }
 
   boolean isHeld(String subject) {
@@ -138,8 +145,8 @@ final class HoldLedger {
   Outcome.Builder lift(long number, Intent intent) {
     if (active.contains(number)) {
       Hold hold = records.hold(number);
-      if (unconfirmed && startsRequest(hold)) {
-        return conflict(UNCONFIRMED);
+      if (unconfirmed() && startsRequest(hold)) {
+        return conflict(whyUnconfirmed());
       }
       end(hold, false, intent);
     }
@@ -148,7 +155,7 @@ final class HoldLedger {
 
   void expire(Intent intent) {
     expiring.stream()
-        .takeWhile(hold -> !unconfirmed && hold.getExpiresAtMs() <= intent.getAtMs())
+        .takeWhile(hold -> !unconfirmed() && hold.getExpiresAtMs() <= intent.getAtMs())
         .limit(EXPIRIES_PER_COMMAND)
         .toList()
         .forEach(hold -> end(hold, true, intent));
@@ -219,6 +226,7 @@ final class HoldLedger {
    */
   void recovered(Intent intent) {
     unconfirmed = true;
+    contradictedBy = "";
     for (Hold hold : List.copyOf(expiring)) {
       if (waitingBySubject.containsKey(hold.getSubject())) {
         Hold lasting = hold.toBuilder().clearExpiresAtMs().build();
@@ -230,9 +238,22 @@ final class HoldLedger {
     }
   }
 
-  /** Confirming them again changes nothing. */
-  Outcome.Builder confirm(Intent intent) {
-    if (unconfirmed) {
+  /**
+   * Stops erasures until a recovery, because a store node has seen history that this state lacks.
+   */
+  void contradicted(String node, Intent intent) {
+    if (contradictedBy.isEmpty()) {
+      contradictedBy = node;
+      events.add(Events.of("authority_rolled_back", intent).putDetails("node", node));
+    }
+  }
+
+  /** Confirming them again changes nothing, unless it stands in for the store nodes' word. */
+  Outcome.Builder confirm(Intent intent, boolean unwitnessed) {
+    if (!contradictedBy.isEmpty()) {
+      return conflict(whyUnconfirmed());
+    }
+    if (unconfirmed || unwitnessed) {
       unconfirmed = false;
       events.add(
           Events.of("holds_confirmed", intent)

@@ -244,6 +244,19 @@ public final class View {
     return known != null && known.hasRetired();
   }
 
+  /** The nodes, of stores in service, that have ever started. */
+  public Set<String> startedNodes() {
+    Set<String> started = new HashSet<>();
+    for (Registration store : completion.registry().active().toList()) {
+      for (int shard = 0; shard < store.getShards(); shard++) {
+        if (completion.nodes().get(store.getFirstNode() + shard).incarnation() > 0) {
+          started.add(Registry.nodeName(store, shard));
+        }
+      }
+    }
+    return started;
+  }
+
   /** How many stores have ever been registered. */
   public int storeCount() {
     return completion.registry().stores().size();

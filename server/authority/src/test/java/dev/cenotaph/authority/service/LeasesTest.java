@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
 import java.time.Duration;
@@ -66,6 +67,8 @@ class LeasesTest extends AuthorityFixture {
     cluster.members.forEach(member -> member.start(MAP));
     authority = node(0).operations();
     loop.pass(Duration.ofMillis(100));
+    // No store node attests here, so an operator vouches for the disks.
+    var unused = authority.controls().change(Control.newBuilder().setConfirmHolds(true), "ann");
     CompletableFuture<?> call = request("a");
     loop.pass(Duration.ofMillis(LEASE_MS));
     assertThat(call).isNotDone();

@@ -43,7 +43,7 @@ final class MemoryCluster implements AutoCloseable {
     members.forEach(member -> member.machine.close());
   }
 
-  final class Member implements Group {
+  final class Member implements Group, Peer {
     AuthorityNode node;
     boolean caughtUp = true;
     private final FenceMachine machine;
@@ -61,7 +61,7 @@ final class MemoryCluster implements AutoCloseable {
           IntStream.range(0, members.size())
               .mapToObj(members::get)
               .filter(other -> other != this)
-              .<Peer>map(other -> revision -> other.node.awaitApplied(revision))
+              .<Peer>map(other -> other)
               .toList();
       node =
           new AuthorityNode(
@@ -96,6 +96,16 @@ final class MemoryCluster implements AutoCloseable {
     @Override
     public CompletableFuture<Void> catchUp() {
       return released;
+    }
+
+    @Override
+    public CompletableFuture<Long> awaitApplied(long revision) {
+      return node.awaitApplied(revision);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> cleared() {
+      return CompletableFuture.completedFuture(node.witnesses().cleared());
     }
 
     @Override

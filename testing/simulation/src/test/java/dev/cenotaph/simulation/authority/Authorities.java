@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.authority;
 
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.simulation.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,19 @@ public final class Authorities {
 
   Chains chains() {
     return chains;
+  }
+
+  /** Keeps an image of every member's disks, as a snapshot of their volumes would. */
+  public void takeImages() {
+    hosts.forEach(AuthorityHost::takeImage);
+  }
+
+  /** Puts every member back on its image, so that all that was committed since is lost. */
+  public void rollBack(Duration downtime) {
+    hosts.forEach(host -> host.forget(false, downtime));
+    fences.forgetCommitted();
+    audit.forgetCommitted();
+    chains.forget();
   }
 
   /** Whether the host can lose its disks and leave a majority that has lost nothing. */

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -117,8 +118,22 @@ public final class AuthorityProcess implements Endpoint {
   }
 
   private Peer peer(AuthorityHost other) {
-    return revision ->
-        network.call(inbox, other.address(), PEER_DEADLINE, to -> to.node.awaitApplied(revision));
+    return new Peer() {
+      @Override
+      public CompletableFuture<Long> awaitApplied(long revision) {
+        return network.call(
+            inbox, other.address(), PEER_DEADLINE, to -> to.node.awaitApplied(revision));
+      }
+
+      @Override
+      public CompletableFuture<Boolean> cleared() {
+        return network.call(
+            inbox,
+            other.address(),
+            PEER_DEADLINE,
+            to -> CompletableFuture.completedFuture(to.node.witnesses().cleared()));
+      }
+    };
   }
 
   /** Every start rebuilds the state from the Raft log. */

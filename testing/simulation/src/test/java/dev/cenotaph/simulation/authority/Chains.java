@@ -22,6 +22,10 @@ final class Chains {
     this.world = world;
   }
 
+  void forget() {
+    hashes.clear();
+  }
+
   /** One process's way along one log, from its start. */
   final class Walk {
     private final Log log;

@@ -62,6 +62,10 @@ public final class RaftGroup {
     return last < 0 || (last < disk.synced && disk.log.get(last).equals(committed.get(last)));
   }
 
+  void forgetCommitted() {
+    committed.clear();
+  }
+
   void listen(String host, RaftMember member) {
     running.put(host, member);
   }

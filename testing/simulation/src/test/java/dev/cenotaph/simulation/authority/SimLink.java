@@ -1,6 +1,8 @@
 package dev.cenotaph.simulation.authority;
 
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.protocol.v1.AttestReply;
+import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -77,6 +79,11 @@ public final class SimLink implements AuthorityLink {
   @Override
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
     return call(member, to -> to.node().participants().confirm(receipt));
+  }
+
+  @Override
+  public CompletionStage<AttestReply> attest(int member, Attestation request) {
+    return call(member, to -> to.node().witnesses().attest(request));
   }
 
   @Override

@@ -54,7 +54,7 @@ public final class DiskChecks {
 
   private void check(StoreHost node) {
     StoreProcess process = node.program();
-    if (process.condition() == Condition.DIVERGED) {
+    if (process.condition() == Condition.DIVERGED && !history.rolledBack()) {
       world.require(false, Promise.NO_FALSE_ALARM, "%s reports divergence", node);
     }
     Seen now = new Seen(process, process.engine().changes(), history.confirmations());

@@ -38,6 +38,7 @@ public final class History {
   private final Map<String, Map<String, Long>> confirmed = new HashMap<>();
 
   private long confirmations;
+  private boolean rolledBack;
 
   public History(World world) {
     this.world = world;
@@ -74,6 +75,15 @@ public final class History {
   /** A repeated request is answered as the first was, so it proves no more than that one. */
   public void toldReopened(Tombstone tombstone) {
     toldComplete(tombstone, firstAskedToReopenAt.get(tombstone));
+  }
+
+  /** The authority's disks were all put back, so a store is right to raise the alarm. */
+  public void expectAlarm() {
+    rolledBack = true;
+  }
+
+  boolean rolledBack() {
+    return rolledBack;
   }
 
   public void askedToRetire(String store) {

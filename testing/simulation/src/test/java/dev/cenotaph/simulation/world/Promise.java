@@ -23,13 +23,15 @@ public enum Promise {
   ONLY_WHAT_WAS_ASKED,
   /** Neither a generation nor an erasure's id that was told is ever taken back. */
   TOMBSTONE_IS_NEVER_FORGOTTEN,
+  /** A subject under an acknowledged hold is not erased, even by an authority on old disks. */
+  HOLD_IS_NEVER_FORGOTTEN,
   /** No two authority members commit different entries at one index. */
   COMMITTED_IS_FOREVER,
   /** Every authority member, in every life, has the same audit trail, which only grows. */
   ONE_AUDIT_CHAIN,
   /**
-   * No store reports divergence, since no fault here makes the authority forget, and no erasure
-   * lapses unless a row was planted.
+   * No store reports divergence, unless the whole authority was put back on old disks, and no
+   * erasure lapses unless a row was planted.
    */
   NO_FALSE_ALARM,
   /** The patrol removes no row before the authority has recorded a lapse for it. */
