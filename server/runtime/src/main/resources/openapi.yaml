@@ -384,6 +384,35 @@ paths:
                   stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Recount"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/purge:
+    get:
+      operationId: listPurges
+      tags: [authority]
+      summary: How each store stands with the latest request to purge it
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: The stores in service that have ever been asked
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  next: {type: "null"}
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      required: [store, through, state, node, error]
+                      additionalProperties: false
+                      properties:
+                        store: {type: string}
+                        through: {type: string}
+                        state: {type: string, enum: [purged, purging, unanswered, failing]}
+                        node: {type: string, description: "The node that stands worst"}
+                        error: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: purge
       tags: [authority]

@@ -27,17 +27,25 @@ final class Admission {
   private final Drain drain;
   private final Pace pace;
   private final AuditShipper audit;
+  private final SweepCounts counts;
   private final Counter admittedWrites;
   private final Counter refusedWrites;
   private CompletableFuture<?> lastReplayHandedOn = CompletableFuture.completedFuture(null);
 
   Admission(
-      Loop loop, Judge judge, Drain drain, Pace pace, AuditShipper audit, MeterRegistry metrics) {
+      Loop loop,
+      Judge judge,
+      Drain drain,
+      Pace pace,
+      AuditShipper audit,
+      SweepCounts counts,
+      MeterRegistry metrics) {
     this.loop = loop;
     this.judge = judge;
     this.drain = drain;
     this.pace = pace;
     this.audit = audit;
+    this.counts = counts;
     admittedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "admitted");
     refusedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "refused");
   }
@@ -103,6 +111,9 @@ final class Admission {
         Refusal.Builder event = refusals.computeIfAbsent(writer, first -> objection);
         event.setReplayedRecords(event.getReplayedRecords() + 1);
       }
+    }
+    if (!refusals.isEmpty()) {
+      counts.replayRefused(position());
     }
     List<CompletableFuture<?>> before = new ArrayList<>(List.of(lastReplayHandedOn));
     for (Refusal.Builder refusal : refusals.values()) {

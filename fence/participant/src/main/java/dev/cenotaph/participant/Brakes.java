@@ -21,6 +21,7 @@ final class Brakes {
   private final int shards;
   private Directives directives = Directives.getDefaultInstance();
   private boolean quarantined;
+  private boolean halted;
   private long freeAtNanos;
 
   Brakes(Loop loop, int shards) {
@@ -40,13 +41,18 @@ final class Brakes {
     return retry;
   }
 
+  /** Lets no further sweep go ahead, because the node is stopping. */
+  void halt() {
+    halted = true;
+  }
+
   boolean paused() {
     return directives.getPaused();
   }
 
   /** Zero if the next sweep may go ahead, and otherwise when to ask again. */
   Duration delay() {
-    if (paused() && !quarantined) {
+    if (halted || (paused() && !quarantined)) {
       return STEP;
     }
     long owed = limited() ? freeAtNanos - loop.nanos() : 0;

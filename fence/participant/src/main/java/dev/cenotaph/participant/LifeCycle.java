@@ -75,7 +75,17 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   void open() {
     opened = true;
+    parts.tools.counts().opened();
     advance();
+  }
+
+  /** Runs {@code then} at once if the authority would not take a receipt. */
+  void stopSweeping(Runnable then) {
+    if (saga == null || !inGoodStanding() || parts.contact.lost()) {
+      then.run();
+    } else {
+      saga.stop(then);
+    }
   }
 
   void begin() {
@@ -188,6 +198,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             parts.loop,
             env.link(),
             parts.calls,
+            parts.tools.counts(),
             self,
             Positions.from(record.getConfirmed()),
             this::stand);

@@ -14,11 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Participant} on real threads, files and connections, which it owns. */
 public final class LiveParticipant implements AutoCloseable {
+  private static final long LAST_REPORT_MS = 2000;
+
   /**
    * What a store brings.
    *
@@ -113,11 +116,16 @@ public final class LiveParticipant implements AutoCloseable {
   }
 
   /**
-   * Stops as a crash would: requests still inside the gate get no answer. An engine call already
-   * queued on the engine loop may still run.
+   * Takes a moment to report the rows removed so far, and then stops as a crash would: requests
+   * still inside the gate get no answer. An engine call already queued on the engine loop may still
+   * run.
    */
   @Override
   public void close() {
+    participant
+        .stopSweeping()
+        .completeOnTimeout(null, LAST_REPORT_MS, TimeUnit.MILLISECONDS)
+        .join();
     link.close();
     participant.watch().ifPresent(Maintenance::stop);
     for (int i = 0; i < loops.size(); i++) {

@@ -17,6 +17,7 @@ final class Maintenance {
   private final Rechecks rechecks;
   private final FaultWatch faults;
   private final @Nullable Duties duties;
+  private final PurgeReports purgeReports;
   private boolean restoring;
 
   Maintenance(MaintenanceContext post, Saga saga, @Nullable Custody custody, NodeCustody record) {
@@ -32,6 +33,7 @@ final class Maintenance {
                 new Patrol(post, post.tools().surveyor().guard(custody.scan()), record),
                 new Purging(post, custody.purger(), record),
                 new BackupReports(post, errands, custody.backups(), record.getBackups()));
+    purgeReports = new PurgeReports(post.receipts(), duties == null ? null : duties.purging);
     restoring = record.hasRestoring();
   }
 
@@ -44,6 +46,7 @@ final class Maintenance {
     post.lapses().adopt(record);
     post.lapses().reportAgain(withdrawn);
     faults.rejoin(record);
+    purgeReports.rejoin();
     restoring = record.hasRestoring();
     if (duties != null) {
       duties.purging.rejoin(record);
@@ -74,6 +77,7 @@ final class Maintenance {
       duties.purging.tick(directives.getPurgeThrough());
       duties.backups.tick();
     }
+    purgeReports.tick(directives);
   }
 
   /** Any thread may call this and the next two. */

@@ -137,6 +137,16 @@ public final class Participant {
     parts.loop.execute(life::open);
   }
 
+  /**
+   * Ends the sweeps before a clean stop. The result completes once the authority has their counts
+   * of rows, which may be never.
+   */
+  CompletableFuture<Void> stopSweeping() {
+    CompletableFuture<Void> reported = new CompletableFuture<>();
+    parts.loop.execute(() -> life.stopSweeping(() -> reported.complete(null)));
+    return reported;
+  }
+
   public Condition condition() {
     return life.condition();
   }

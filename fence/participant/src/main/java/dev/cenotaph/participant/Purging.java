@@ -1,5 +1,7 @@
 package dev.cenotaph.participant;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
@@ -46,6 +48,7 @@ final class Purging {
   private volatile long leadNanos;
 
   private boolean busy;
+  private String lastError = "";
   private volatile boolean stopped;
   private volatile @Nullable DutyCycle running;
 
@@ -76,6 +79,16 @@ final class Purging {
   /** Whether the deadline has passed for some erasure. Any thread may call. */
   boolean overdue() {
     return !owed.isEmpty() && leftNanos() < 0;
+  }
+
+  /** Whether nothing up to a position is left to purge. */
+  boolean purgedThrough(long position) {
+    return settled.minus(finds.seen()).watermark() >= position;
+  }
+
+  /** Why the last purge failed, until one succeeds. Empty otherwise. */
+  String lastError() {
+    return lastError;
   }
 
   /** Ends a purge at its next rest. Any thread may call. */
@@ -151,6 +164,7 @@ final class Purging {
           Positions purged = swept.minus(finds.seen());
           settled = settled.plus(purged);
           owed = Positions.NONE;
+          lastError = "";
           cleanAt = beganAt;
           run.setPositions(purged.toMessage());
           post.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
@@ -161,6 +175,7 @@ final class Purging {
   private void failed(Exception error) {
     if (!(error instanceof CancellationException)) {
       failures.increment();
+      lastError = Receipts.shortened(requireNonNullElse(error.getMessage(), error.toString()));
       LOG.warn("The purge failed, and will try again: {}", error.toString());
     }
     loop.schedule(AFTER_FAILURE, () -> busy = false);

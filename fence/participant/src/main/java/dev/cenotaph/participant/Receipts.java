@@ -25,10 +25,12 @@ final class Receipts {
   private static final int REPORTS_PER_RECEIPT = 10_000;
   private static final int ERROR_CHARS = 200;
   private static final Duration WHILE_REJOINING = Duration.ofMillis(200);
+  private static final long PROGRESS_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Loop loop;
   private final AuthorityLink link;
   private final AuthorityCalls calls;
+  private final SweepCounts counts;
   private final Consumer<Standing> answered;
   private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
   private Incarnation from;
@@ -41,18 +43,22 @@ final class Receipts {
   private Positions verified = Positions.NONE;
   private long verifiedAtMs;
   private long sequence;
+  private long sentAt;
   private boolean inFlight;
 
   Receipts(
       Loop loop,
       AuthorityLink link,
       AuthorityCalls calls,
+      SweepCounts counts,
       Incarnation from,
       Positions confirmed,
       Consumer<Standing> answered) {
     this.loop = loop;
     this.link = link;
     this.calls = calls;
+    this.counts = counts;
+    sentAt = loop.nanos();
     this.from = from;
     this.confirmed = confirmed;
     this.answered = answered;
@@ -63,11 +69,30 @@ final class Receipts {
     return reports.size() > 4 * REPORTS_PER_RECEIPT;
   }
 
-  void removed(long position, long rows) {
-    if (rows > 0) {
-      SweepReport.Builder report = report(position);
-      report.setRowsRemoved(report.getRowsRemoved() + rows);
+  /** Notes how far a sweep has got. It goes with the next receipt. */
+  void swept(Sweep sweep) {
+    SweepReport.Builder report = report(sweep.position).setRowsSwept(sweep.rowsSwept);
+    if (sweep.rowsLeft >= 0) {
+      report.setRowsLeft(sweep.rowsLeft);
     }
+  }
+
+  /** Adds rows that no earlier sweep of the erasure could have removed. */
+  void removedMore(long position, long rows) {
+    SweepReport.Builder report = report(position);
+    report.setRowsRemoved(report.getRowsRemoved() + rows);
+  }
+
+  /** Sends the reports that have found no receipt to share for a while. */
+  void flushProgress() {
+    if (!reports.isEmpty() && loop.nanos() - sentAt >= PROGRESS_NANOS) {
+      flush();
+    }
+  }
+
+  /** Whether the next receipt has room for every report. */
+  boolean fitsOneReceipt() {
+    return reports.size() <= REPORTS_PER_RECEIPT;
   }
 
   void failed(long position, String error, long retryAtMs) {
@@ -110,7 +135,10 @@ final class Receipts {
       return;
     }
     Receipt.Builder next =
-        Receipt.newBuilder().setSequence(++sequence).setVerifiedAtMs(verifiedAtMs);
+        Receipt.newBuilder()
+            .setSequence(++sequence)
+            .setVerifiedAtMs(verifiedAtMs)
+            .setCountedFrom(counts.countedFrom());
     while (next.getReportsCount() < REPORTS_PER_RECEIPT && !reports.isEmpty()) {
       next.addReports(reports.pollFirstEntry().getValue());
     }
@@ -124,6 +152,7 @@ final class Receipts {
         next.setVerified(confirming.toMessage()).addAllObservations(observations).build();
     observations.clear();
     inFlight = true;
+    sentAt = loop.nanos();
     send(receipt);
   }
 

@@ -4,6 +4,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.CleanStop;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -44,6 +45,7 @@ final class Saga {
 
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final int MAX_DOUBLINGS = 8;
+  private static final Duration WHILE_STOPPING = Duration.ofMillis(5);
 
   /** How long positions that asked nothing of this node may wait to share a receipt. */
   private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
@@ -129,6 +131,7 @@ final class Saga {
   /** Compares the progress that came with the data to the authority's record of this node. */
   void resume(Positions own, StartReply record) {
     Positions confirmed = Positions.from(record.getConfirmed());
+    tools.counts().resume(record);
     progress = own;
     repairedAtMs = RepairMark.in(own);
     taken = own.intersect(confirmed);
@@ -287,10 +290,9 @@ final class Saga {
       hurry();
     }
     inspections.obey(directives.getOtherSubjectsList());
-    if (halted
-        || !retake()
-        || receipts.congested()
-        || (tools.brakes().paused() && !quarantined())) {
+    receipts.flushProgress();
+    boolean waits = tools.brakes().paused() || tools.counts().awaitsOpening();
+    if (halted || !retake() || receipts.congested() || (waits && !quarantined())) {
       return;
     }
     if (beganEmpty) {
@@ -317,6 +319,23 @@ final class Saga {
     if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
       save(List.of(), Inspections.Result.NONE, () -> {});
     }
+  }
+
+  /**
+   * Sweeps no more, and runs {@code then} once the authority has every count, so that the next
+   * incarnation can go on from them.
+   */
+  void stop(Runnable then) {
+    tools.brakes().halt();
+    if (!tools.counts().allReported() || !receipts.fitsOneReceipt()) {
+      receipts.flush();
+      loop.schedule(WHILE_STOPPING, () -> stop(then));
+      return;
+    }
+    receipts.observe(
+        Observation.newBuilder()
+            .setStopped(CleanStop.newBuilder().setCountedFrom(tools.counts().countedFrom())),
+        then);
   }
 
   private long rideAlongNanos() {
@@ -391,12 +410,11 @@ final class Saga {
       settle.accept(Inspections.Result.NONE);
     } else {
       Runnable inspect = () -> inspections.inspect(sweeps, lane.worker, progress, settle);
-      new SweepPass(tools, lane.worker, sweeps, () -> progress, inspect).start();
+      new SweepPass(tools, receipts, lane.worker, sweeps, () -> progress, inspect).start();
     }
   }
 
   private void settle(List<Sweep> sweeps, Inspections.Result found, Runnable then) {
-    sweeps.forEach(sweep -> receipts.removed(sweep.position, sweep.rowsRemoved));
     retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
     List<Sweep> verified = sweeps.stream().filter(Sweep::verifiable).toList();
     if (verified.isEmpty()) {

@@ -14,10 +14,22 @@ final class Sweep {
   final String subject;
   private final FenceLog fences;
 
-  /** In the present pass: the rows removed, whether the sweeper claims the last, and any error. */
-  long rowsRemoved;
+  /** The rows removed in all passes so far, and those left, which is -1 until they are counted. */
+  long rowsSwept;
 
+  long rowsLeft = -1;
+
+  /** The erasure stands confirmed, so these rows were kept until now and add to its count. */
+  boolean again;
+
+  /** What is left is counted once, and none of it is swept meanwhile. */
+  boolean countAsked;
+
+  boolean counting;
+
+  /** In the present pass: whether the sweeper claims the last row, and any error. */
   boolean claimsDone;
+
   @Nullable String error;
 
   /** By the store's clock, just before the sweep. 0 unless the store has an {@link Inspector}. */

@@ -21,6 +21,7 @@ final class SweepPass {
   private static final int SUBJECTS_PER_COUNT = 16_384;
   private static final int ROWS_PER_SWEEP = 16_384;
   private static final int LEAST_ROWS_PER_SUBJECT = 128;
+  private static final Duration WHILE_COUNTING = Duration.ofMillis(5);
 
   /** What every pass works with. */
   record Tools(
@@ -31,12 +32,14 @@ final class SweepPass {
       Surveyor surveyor,
       Drain drain,
       Pace pace,
-      Brakes brakes) {}
+      Brakes brakes,
+      SweepCounts counts) {}
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
   private record Swept(long[] removed, long nanos, long atMs) {}
 
   private final Tools tools;
+  private final Receipts receipts;
   private final Worker verifyWorker;
   private final Loop loop;
   private final List<Sweep> sweeps;
@@ -46,11 +49,13 @@ final class SweepPass {
 
   SweepPass(
       Tools tools,
+      Receipts receipts,
       Worker verifyWorker,
       List<Sweep> sweeps,
       Supplier<Positions> progress,
       Runnable finished) {
     this.tools = tools;
+    this.receipts = receipts;
     this.verifyWorker = verifyWorker;
     this.sweeps = sweeps;
     this.progress = progress;
@@ -61,7 +66,8 @@ final class SweepPass {
   void start() {
     long newest = 0;
     for (Sweep sweep : sweeps) {
-      sweep.rowsRemoved = 0;
+      sweep.again =
+          progress.get().contains(sweep.position) && receipts.confirmed().contains(sweep.position);
       sweep.claimsDone = false;
       sweep.error = null;
       newest = Math.max(newest, sweep.position);
@@ -80,10 +86,15 @@ final class SweepPass {
       loop.schedule(delay, this::sweepNext);
       return;
     }
+    if (parts.element().stream().anyMatch(sweep -> sweep.counting)) {
+      loop.schedule(WHILE_COUNTING, this::sweepNext);
+      return;
+    }
     List<Sweep> part = parts.remove();
     int limit =
         tools.brakes.rowsEach(
             Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size()), part.size());
+    tools.counts.sweeping();
     tools.engineWorker.call(
         () -> {
           // A sweep could cut the only link to an unclassified table's rows, or feed a copy.
@@ -96,10 +107,10 @@ final class SweepPass {
           long[] removed = swept.removed;
           tools.brakes.removed(LongStream.of(removed).sum());
           for (int i = 0; i < removed.length; i++) {
-            part.get(i).rowsRemoved = removed[i];
             part.get(i).claimsDone = removed[i] < limit;
             part.get(i).sweptAtMs = swept.atMs;
           }
+          tools.counts.swept(part, removed, receipts);
           if (!part.stream().allMatch(Sweep::verifiable)) {
             loop.schedule(tools.pace.restAfterChunk(swept.nanos), this::sweepNext);
           } else if (parts.isEmpty()) {
@@ -109,6 +120,7 @@ final class SweepPass {
           }
         },
         error -> {
+          tools.counts.failed(part);
           halve(part, "The sweep failed: " + StoreFaultException.describe(error));
           sweepNext();
         });
@@ -156,7 +168,7 @@ final class SweepPass {
   }
 
   /** Reads the fences now, on the thread that is about to act on them. */
-  private static List<Target> targets(List<Sweep> part) {
+  static List<Target> targets(List<Sweep> part) {
     return part.stream().map(sweep -> new Target(sweep.subject, sweep.deadThrough())).toList();
   }
 
@@ -169,7 +181,7 @@ final class SweepPass {
     }
   }
 
-  private static long[] checked(long[] answers, List<Sweep> part) {
+  static long[] checked(long[] answers, List<Sweep> part) {
     if (answers.length != part.size()) {
       throw new IllegalStateException(answers.length + " answers for " + part.size() + " targets");
     }

@@ -70,7 +70,10 @@ final class Wiring {
     }
     Witness witness = new Witness(loop, identity, env);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum(), witness);
-    Admission admission = new Admission(loop, new Judge(fences), drain, pace, audit, env.metrics());
+    SweepCounts counts =
+        new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));
+    Admission admission =
+        new Admission(loop, new Judge(fences), drain, pace, audit, counts, env.metrics());
     gate = new FencedGate(loop, settings, admission, rhythm, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
     ownership = new StoreOwnership(storage.engine(), engineWorker);
@@ -87,6 +90,7 @@ final class Wiring {
             surveyor,
             drain,
             pace,
-            new Brakes(loop, identity.store().shards()));
+            new Brakes(loop, identity.store().shards()),
+            counts);
   }
 }

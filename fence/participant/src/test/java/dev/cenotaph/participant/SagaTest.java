@@ -61,7 +61,11 @@ class SagaTest extends Scenario {
     pass(2000);
 
     assertThat(rows).isEmpty();
-    assertThat(authority.reports).extracting(SweepReport::getRowsRemoved).containsExactly(50_000L);
+    assertThat(authority.reports)
+        .filteredOn(SweepReport::hasRowsLeft)
+        .extracting(r -> r.getRowsSwept() + r.getRowsLeft())
+        .containsOnly(50_000L);
+    assertThat(authority.reports).last().returns(50_000L, SweepReport::getRowsSwept);
   }
 
   @Test

@@ -84,6 +84,11 @@ abstract class Scenario {
   }
 
   void restart() {
+    restartUnopened();
+    node.open();
+  }
+
+  void restartUnopened() {
     loop = new ManualLoop();
     Environment env =
         new Environment(
@@ -101,7 +106,6 @@ abstract class Scenario {
             settings,
             env,
             new Participant.Storage(new ListEngine(), this::count, custody));
-    node.open();
   }
 
   void pass(long millis) {

@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.CleanStop;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Find;
@@ -48,6 +49,8 @@ final class ScriptedAuthority implements AuthorityLink {
   int barriersToMembers;
   Positions confirmed = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
+  final List<Receipt> receipts = new ArrayList<>();
+  private CleanStop cleanStop = CleanStop.getDefaultInstance();
   final List<Find> finds = new ArrayList<>();
   private Positions doubted = Positions.NONE;
   long incarnation;
@@ -126,7 +129,8 @@ final class ScriptedAuthority implements AuthorityLink {
             .setEra(era)
             .setRegisteredAt(recoveredAt)
             .setConfirmed(confirmed.toMessage())
-            .setCustody(NodeCustody.newBuilder().setDoubted(doubted.toMessage()))
+            .setCustody(
+                NodeCustody.newBuilder().setDoubted(doubted.toMessage()).setCleanStop(cleanStop))
             .setHead(log.head())
             .build());
   }
@@ -138,7 +142,11 @@ final class ScriptedAuthority implements AuthorityLink {
     }
     confirmed = confirmed.plus(Positions.from(receipt.getVerified()));
     doubted = doubted.minus(confirmed);
+    receipts.add(receipt);
     for (Observation seen : receipt.getObservationsList()) {
+      if (seen.hasStopped()) {
+        cleanStop = seen.getStopped().toBuilder().setIncarnation(incarnation).build();
+      }
       for (Find find : seen.getFound().getFindsList()) {
         finds.add(find);
         confirmed = confirmed.minus(Positions.of(find.getPosition()));

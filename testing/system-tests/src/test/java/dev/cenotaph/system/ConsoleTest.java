@@ -98,6 +98,33 @@ class ConsoleTest {
   }
 
   @Test
+  void neitherAMistypedIdNorAReopenedSubjectGetsTheGreenBanner() {
+    cluster.put("ledger-0", "cus-back", 1, "k").expect(200);
+    String back = cluster.erase("cus-back");
+    String typo = cluster.erase("cus-bakc");
+    cluster.awaitComplete(back);
+    cluster.awaitComplete(typo);
+
+    go("erasures?subject=cus-bakc");
+    browser.awaitText("No rows found");
+    go("erasures/" + typo);
+    browser.awaitText("No store that was checked held a row", "First complete");
+    assertThat(browser.has(".notice.good")).isFalse();
+    browser.screenshot("nothing-found");
+
+    go("erasures/" + back);
+    browser.awaitText("Every store has confirmed zero rows");
+    cluster.operate("POST", TestCluster.path("cus-back") + "/reopen", Map.of()).expect(200);
+    browser.awaitText("Rows written since then are not covered");
+    assertThat(browser.has(".notice.good")).isFalse();
+
+    go("holds");
+    browser.fill("Subject", "cus-nobody");
+    browser.fill("Reason", "Case 9" + Keys.ENTER);
+    browser.awaitText("No store that answered has a row of cus-nobody");
+  }
+
+  @Test
   void aSubjectIsErasedByKeyboardAloneAndItsTextStaysText() {
     String subject = "<img/src=x>&../%";
     cluster.put("ledger-0", subject, 1, "k").expect(200);

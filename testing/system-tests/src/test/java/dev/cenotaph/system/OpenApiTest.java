@@ -126,6 +126,7 @@ class OpenApiTest {
     get("/v1/audit/export", "/v1/audit/checkpoint", "/v1/public-key");
     post("/v1/subjects/ann/recheck", Map.of(), 200);
     post("/v1/purge", Map.of(), 202);
+    get("/v1/purge");
     post("/v1/subjects/ann/reopen", Map.of(), 200);
     post("/v1/erasures/batch", Map.of("subjects", List.of("bob")), 202);
   }

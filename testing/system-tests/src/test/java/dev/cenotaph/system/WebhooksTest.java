@@ -49,6 +49,7 @@ class WebhooksTest {
       cluster.operate("POST", "/v1/erasures", Map.of("subject", "bob")).expect(423);
       JsonNode completed = receiver.awaitAccepted("erasure.completed", "ann").json();
       assertThat(completed.at("/data/ticket").asText()).isEqualTo("T-1");
+      assertThat(completed.at("/data/nothing_found").asBoolean()).isTrue();
       assertThat(receiver.awaitAccepted("erasure.held", "bob").body()).doesNotContain("Privileged");
       soon().until(() -> receiver.of("erasure.acknowledged", "stubborn").size() >= 2);
       assertThat(cli(dir, 0, "webhook", "list")).contains("Status 307");

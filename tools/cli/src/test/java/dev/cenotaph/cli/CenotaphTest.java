@@ -95,6 +95,27 @@ class CenotaphTest {
   }
 
   @Test
+  void aMistypedIdIsCalledOutByTheResultAndTheCertificate() throws Exception {
+    assertThat(write("cus-1")).isInstanceOf(Outcome.Accepted.class);
+    assertThat(run("erase", "cus-1", "cus-l", "--yes", "--wait").expect(0).out())
+        .contains(
+            "cus-1 is complete.\n", "cus-l is complete. No store that was checked held a row");
+    assertThat(run("certificate", "cus-l").expect(0).json().get("nothing_found").asBoolean())
+        .isTrue();
+    assertThat(run("certificate", "cus-1").expect(0).json().get("nothing_found").asBoolean())
+        .isFalse();
+  }
+
+  @Test
+  void aPurgeFailsWhileAStoreCannotCarryItOut() throws Exception {
+    run("store", "pause", "ledger").expect(0);
+    run("erase", "unswept", "--yes").expect(0);
+    assertThat(run("purge").expect(3).out()).contains("ledger-0 cannot purge");
+    run("store", "resume", "ledger").expect(0);
+    assertThat(run("purge", "--wait").expect(0).out()).doesNotContain("cannot", "still");
+  }
+
+  @Test
   void aStoppedStoreKeepsAnErasurePartialUntilItIsRestoredAndStarted() throws Exception {
     run("backup", "files-0").expect(0);
     run("restore", "files-0").expect(4);

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Custodian;
 import dev.cenotaph.authority.state.Leftover;
 import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -69,6 +70,7 @@ final class CustodyRoutes {
 
   void addTo(Routes routes) {
     routes.post("/v1/purge", this::purge, Role.OPERATOR);
+    routes.get("/v1/purge", this::purges, Calls.READERS);
     routes.post("/v1/subjects/{subject}/recheck", this::recheck, Role.OPERATOR);
   }
 
@@ -81,6 +83,11 @@ final class CustodyRoutes {
     Calls.await(audit.record(Action.of("purge_requested", by).store(store)));
     long through = Calls.await(custodian.purge(store, by));
     Bodies.write(context.status(202), new PurgeAsked(Long.toString(through)));
+  }
+
+  private void purges(Context context) {
+    Calls.allowParameters(context);
+    Bodies.write(context, new Listing<>(Calls.await(custodian.read(PurgeView::all)), null));
   }
 
   private void recheck(Context context) {

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import com.google.common.collect.Comparators;
 import dev.cenotaph.authority.replication.Budget;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Declaration;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What operators ask about erasures after they are confirmed. Calls throw and fail as {@link
@@ -71,6 +73,11 @@ public final class Custodian {
    */
   public CompletableFuture<?> declare(Declaration declaration, String by) {
     return access.acknowledge(Change.newBuilder().setBy(by).setDeclare(declaration).build());
+  }
+
+  /** Runs a function on the state, as of everything acknowledged before the call. */
+  public <T> CompletableFuture<T> read(Function<View, T> reader) {
+    return access.read(reader);
   }
 
   /** An erasure's history in each store that is not retired, or has confirmed it. */

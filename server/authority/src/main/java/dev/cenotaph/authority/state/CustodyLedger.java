@@ -114,6 +114,9 @@ final class CustodyLedger {
       }
       case BACKUPS -> next.setBackups(seen.getBackups());
       case LOG_REACHED -> next.setLog(seen.getLogReached());
+      case STOPPED ->
+          next.setCleanStop(seen.getStopped().toBuilder().setIncarnation(node.incarnation()));
+      case PURGE_STATUS -> next.setPurgeStatus(seen.getPurgeStatus());
       case QUARANTINE_PASSED -> {
         if (next.hasRestoring()) {
           records.putRestore(

@@ -254,7 +254,13 @@ public final class FenceState {
     if (stores.isEmpty() && !only.isEmpty()) {
       return conflict("No store in service is named " + only);
     }
-    stores.forEach(store -> orders.change(store, next -> next.setPurgeThrough(log.position())));
+    stores.forEach(
+        store ->
+            orders.change(
+                store,
+                next ->
+                    next.setPurgeThrough(log.position())
+                        .setPurgeRequests(next.getPurgeRequests() + 1)));
     return Outcome.newBuilder().setPurgeThrough(log.position());
   }
 

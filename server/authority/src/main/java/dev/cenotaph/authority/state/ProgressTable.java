@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,13 @@ final class ProgressTable {
   private static final byte VERIFICATION = 'v';
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
+  /** A verification, which never changes, and a position that it is known to reach. */
+  private record Span(Verification verification, long through) {}
+
   private final Table table;
+
+  /** By node. A list reads neighbours, newest first, and one seek then serves them all. */
+  private final Map<Integer, Span> lastVerifications = new ConcurrentHashMap<>();
 
   ProgressTable(Table table) {
     this.table = table;
@@ -88,7 +96,12 @@ final class ProgressTable {
 
   /** Only for a position that the node has confirmed. */
   Verification verification(int node, long position) {
-    return covering(VERIFICATION, node, position, Verification.parser());
+    Span span = lastVerifications.get(node);
+    if (span == null || position < span.verification.getFirst() || position > span.through) {
+      span = new Span(covering(VERIFICATION, node, position, Verification.parser()), position);
+      lastVerifications.put(node, span);
+    }
+    return span.verification;
   }
 
   /**

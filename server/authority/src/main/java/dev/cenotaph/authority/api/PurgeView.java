@@ -1,0 +1,64 @@
+package dev.cenotaph.authority.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.PurgeStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a store stands with the latest request to purge it, which is as its worst node does.
+ *
+ * @param through the last erasure id that the request covers
+ */
+record PurgeView(String store, String through, State state, String node, @Nullable String error) {
+  /** From best to worst. */
+  enum State {
+    @JsonProperty("purged")
+    PURGED,
+    @JsonProperty("purging")
+    PURGING,
+    @JsonProperty("unanswered")
+    UNANSWERED,
+    @JsonProperty("failing")
+    FAILING
+  }
+
+  /** For each store in service that has ever been asked. */
+  static List<PurgeView> all(View view) {
+    List<PurgeView> stores = new ArrayList<>();
+    for (StoreStatus store : view.stores()) {
+      Directives asked = view.directives(store.nodes().get(0).name());
+      if (store.retired() == null && asked.getPurgeRequests() > 0) {
+        store.nodes().stream()
+            .map(node -> of(store.name(), node, asked))
+            .max(Comparator.comparing(PurgeView::state))
+            .ifPresent(stores::add);
+      }
+    }
+    return stores;
+  }
+
+  private static PurgeView of(String store, NodeStatus node, Directives asked) {
+    PurgeStatus status = node.custody().getPurgeStatus();
+    State state;
+    if (status.getRequest() != asked.getPurgeRequests()) {
+      state = State.UNANSWERED;
+    } else if (status.getDone()) {
+      state = State.PURGED;
+    } else {
+      state = status.getError().isEmpty() ? State.PURGING : State.FAILING;
+    }
+    return new PurgeView(
+        store,
+        Long.toString(asked.getPurgeThrough()),
+        state,
+        node.name(),
+        state == State.FAILING ? status.getError() : null);
+  }
+}
