@@ -1055,7 +1055,7 @@ paths:
     post:
       operationId: ackJob
       tags: [store]
-      summary: "Acknowledge a job, even one that was swept"
+      summary: "Acknowledge a job, even one that was swept; 404 if this shard never handed out the id"
       security: [{token: [writer]}]
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses:
@@ -1126,13 +1126,23 @@ paths:
     post:
       operationId: acceptLoss
       tags: [store]
-      summary: Serve again although the log is gone
+      summary: "Repair a primary from the best surviving copy, or have a replica give up rows that its primary lacks"
       security: [{token: [operator]}]
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                from: {type: [string, "null"], description: "The node whose copy to keep, if not the one that goes furthest"}
+                without: {type: array, items: {type: string}, description: Replicas' nodes not to wait for}
       responses:
         "200":
           description: Done
           content: {application/json: {schema: {$ref: "#/components/schemas/StoreStatus"}}}
-        "409": {$ref: "#/components/responses/Problem", description: The node has lost nothing}
+        "409": {$ref: "#/components/responses/Problem", description: "The node has lost nothing, or a better copy may exist. Nothing has changed"}
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes: {token: {type: http, scheme: bearer}}
@@ -1504,7 +1514,7 @@ components:
       required: [id, subject, key, generation, value, deliveries]
       additionalProperties: false
       properties:
-        id: {type: string}
+        id: {type: string, description: "The same at each delivery. Until the first, a listing shows the job's log offset, which acknowledges nothing"}
         subject: {$ref: "#/components/schemas/Id"}
         key: {$ref: "#/components/schemas/Id"}
         generation: {type: integer}
@@ -1531,6 +1541,25 @@ components:
         replica_lag_ms: {type: integer}
         replayed_records: {type: integer}
         replay_refused_records: {type: integer}
+        repair:
+          description: Only in the answer to accept-loss
+          type: object
+          required: [kept, others, absent, recorded_offset, set_aside]
+          additionalProperties: false
+          properties:
+            kept: {oneOf: [{$ref: "#/components/schemas/SurvivingCopy"}, {type: "null"}], description: Null on a replica}
+            others: {type: array, items: {$ref: "#/components/schemas/SurvivingCopy"}}
+            absent: {type: array, items: {type: string}}
+            recorded_offset: {type: integer, description: How far the authority knew the lost log to have reached}
+            set_aside: {type: [string, "null"], description: The backup that holds the rows which the node gave up}
+    SurvivingCopy:
+      type: object
+      required: [node, backup, offset]
+      additionalProperties: false
+      properties:
+        node: {type: string}
+        backup: {type: [string, "null"]}
+        offset: {type: integer}
     StoreBackup:
       type: object
       required: [path, offset, taken_at_ms, expires_at_ms, scrubbed_at_ms]

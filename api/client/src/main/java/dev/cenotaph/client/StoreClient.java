@@ -23,6 +23,7 @@ import dev.cenotaph.protocol.v1.ScanRequest;
 import dev.cenotaph.protocol.v1.SearchRequest;
 import dev.cenotaph.protocol.v1.TakeRequest;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -224,10 +225,27 @@ public final class StoreClient {
         .thenApply(RowPage::getRowsList);
   }
 
-  /** Removes jobs, given by their offsets, from the shard that they came from. Safe to repeat. */
+  /**
+   * Removes jobs from the shard that they came from. A job's id is the {@link Row#getOffset} that
+   * {@link #take} gave. Safe to repeat. If that shard never handed out some of the ids, the others
+   * take effect and the call fails with NOT_FOUND.
+   */
   public CompletableFuture<Void> ack(int shard, Collection<Long> jobIds) {
     AckRequest request = AckRequest.newBuilder().addAllJobIds(jobIds).build();
-    return call(shards.get(shard), RowsGrpc.getAckMethod(), request).thenAccept(reply -> {});
+    return call(shards.get(shard), RowsGrpc.getAckMethod(), request)
+        .thenAccept(
+            reply -> {
+              if (reply.getUnknownJobIdsCount() > 0) {
+                throw Status.NOT_FOUND
+                    .withDescription(
+                        "%s never handed out %d of these jobs, such as %d"
+                            .formatted(
+                                spec.nodeName(shard),
+                                reply.getUnknownJobIdsCount(),
+                                reply.getUnknownJobIds(0)))
+                    .asRuntimeException();
+              }
+            });
   }
 
   /** A page of the jobs that one shard of a queue has stopped handing out. */

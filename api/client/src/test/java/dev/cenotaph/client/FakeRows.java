@@ -44,6 +44,7 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   final AtomicInteger batches = new AtomicInteger();
   final Map<String, ByteString> blobs = new ConcurrentHashMap<>();
   final Queue<Row> jobs = new ConcurrentLinkedQueue<>();
+  final Set<Long> unknownJobs = ConcurrentHashMap.newKeySet();
   final Set<Long> acked = ConcurrentHashMap.newKeySet();
   final AtomicInteger takes = new AtomicInteger();
   volatile Consumer<Received> script = Received::accept;
@@ -153,7 +154,12 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   @Override
   public void ack(AckRequest request, StreamObserver<AckReply> replies) {
     acked.addAll(request.getJobIdsList());
-    answer(replies, AckReply.getDefaultInstance());
+    answer(
+        replies,
+        AckReply.newBuilder()
+            .addAllUnknownJobIds(
+                request.getJobIdsList().stream().filter(unknownJobs::contains).toList())
+            .build());
   }
 
   static <T> void answer(StreamObserver<T> replies, T reply) {

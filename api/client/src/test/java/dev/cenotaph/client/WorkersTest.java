@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.protocol.config.StoreKind;
@@ -149,6 +150,18 @@ class WorkersTest {
     queue = new FakeRows();
     enqueue(20);
     cluster.restart("queue-0", queue);
+    await().until(() -> queue.acked.size() == 20);
+    workers.close();
+  }
+
+  @Test
+  void anAckThatTheShardDoesNotKnowFailsItsCallerButStopsNoWorker() {
+    queue.unknownJobs.add(1L);
+    assertThatThrownBy(() -> client.store("queue").ack(0, List.of(1L)).get())
+        .hasMessageContaining("NOT_FOUND: queue-0 never handed out 1 of these jobs");
+
+    enqueue(20);
+    Workers workers = start(1, this::writeResult);
     await().until(() -> queue.acked.size() == 20);
     workers.close();
   }

@@ -138,7 +138,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     answer(
         client,
         start(() -> requests.ack(request.getJobIdsList())),
-        done -> AckReply.getDefaultInstance());
+        unknown -> AckReply.newBuilder().addAllUnknownJobIds(unknown).build());
   }
 
   private void page(StreamObserver<RowPage> client, Supplier<Store.Query<Page>> query) {
