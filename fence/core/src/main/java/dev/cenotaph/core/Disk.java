@@ -1,23 +1,94 @@
 package dev.cenotaph.core;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A folder of append-only files. Protocol code has no other storage, so that it can be simulated.
- * Every method throws {@link java.io.UncheckedIOException} on failure.
+ * A folder of files. Protocol code has no other storage, so that it can be simulated. Every method
+ * throws {@link java.io.UncheckedIOException} on failure, and {@code toString} names the folder.
  */
 public interface Disk {
   /** Opens a file, creating it durably if there is none. */
   File open(String name);
 
-  /** Removes a closed file durably, if it exists. */
+  /** Opens a file, or gives null if there is none. */
+  @Nullable File openExisting(String name);
+
+  /** Opens a file, creating it if there is none. A crash may lose the name until a sync. */
+  File openUnsynced(String name);
+
+  /** Opens a folder inside this one, creating it durably if there is none. */
+  Disk folder(String name);
+
+  /** The names of the files and folders, sorted. */
+  List<String> list();
+
+  boolean exists(String name);
+
+  long size(String name);
+
+  /**
+   * Durably renames a file or folder whose contents are synced. It replaces a file of that name.
+   */
+  void rename(String from, String to);
+
+  /** Removes a file durably, if it exists. */
   void delete(String name);
 
-  /** One thread appends and truncates; any may read or sync. A crash keeps what was synced. */
+  /** Removes a file, if it exists. A crash may bring it back until a sync. */
+  void deleteUnsynced(String name);
+
+  /** Makes the folder's list of names durable. */
+  void sync();
+
+  /**
+   * Runs a step that may rename another file over this one, and then frees the old file's space
+   * without holding up other syncs. Whoever still has the old file open may find it cut short.
+   *
+   * @param replacing says whether it has replaced the file
+   */
+  void freeAfter(String name, BooleanSupplier replacing);
+
+  /** Opens an empty file that is to be synced and then renamed. */
+  default File draft(String name) {
+    deleteUnsynced(name);
+    return openUnsynced(name);
+  }
+
+  /** Replaces a small file's contents. A crash leaves the old ones or the new. */
+  default void replace(String name, byte[] contents) {
+    try (File file = draft(name + ".new")) {
+      file.append(contents);
+      file.sync();
+    }
+    rename(name + ".new", name);
+  }
+
+  /** A small file's contents, or null if there is no such file. */
+  default byte @Nullable [] contents(String name) {
+    try (File file = openExisting(name)) {
+      return file == null ? null : file.read(0, Math.toIntExact(file.size()));
+    }
+  }
+
+  /** One thread writes and truncates; any may read or sync. A crash keeps what was synced. */
   interface File extends AutoCloseable {
+    /** The size when it was opened, as changed since through this handle. */
     long size();
 
-    void append(byte[] bytes);
+    default void append(byte[] bytes) {
+      write(ByteBuffer.wrap(bytes), size());
+    }
+
+    /** Writes all that remains in the buffer. A crash before a sync may keep any parts of it. */
+    void write(ByteBuffer bytes, long offset);
 
     byte[] read(long offset, int length);
+
+    /** Reads as much of the range as the file has, whichever handle wrote it. */
+    ByteBuffer readUpTo(long offset, int length);
 
     void truncate(long size);
 

@@ -4,13 +4,19 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import java.io.EOFException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on the file system. Interrupting a thread that uses a file closes that file. */
 public final class FolderDisk implements Disk {
@@ -26,17 +32,60 @@ public final class FolderDisk implements Disk {
 
   @Override
   public File open(String name) {
+    File file = openUnsynced(name);
+    if (!synced || file.size() == 0) {
+      sync();
+      synced = true;
+    }
+    return file;
+  }
+
+  @Override
+  public @Nullable File openExisting(String name) {
+    try {
+      return new ChannelFile(FileChannel.open(folder.resolve(name), READ, WRITE));
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public File openUnsynced(String name) {
     return Io.call(
-        () -> {
-          FileChannel channel =
-              FileChannel.open(
-                  folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE);
-          if (!synced || channel.size() == 0) {
-            DurableFiles.sync(folder);
-            synced = true;
-          }
-          return new ChannelFile(channel, channel.size());
-        });
+        () ->
+            new ChannelFile(
+                FileChannel.open(
+                    folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE)));
+  }
+
+  @Override
+  public Disk folder(String name) {
+    return new FolderDisk(folder.resolve(name));
+  }
+
+  @Override
+  public List<String> list() {
+    return Io.call(() -> MoreFiles.listFiles(folder)).stream()
+        .map(file -> file.getFileName().toString())
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public boolean exists(String name) {
+    return Files.exists(folder.resolve(name));
+  }
+
+  @Override
+  public long size(String name) {
+    return Io.call(() -> Files.size(folder.resolve(name)));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    Io.run(() -> DurableFiles.rename(folder.resolve(from), folder.resolve(to)));
   }
 
   @Override
@@ -49,6 +98,26 @@ public final class FolderDisk implements Disk {
         });
   }
 
+  @Override
+  public void deleteUnsynced(String name) {
+    Io.run(() -> Files.deleteIfExists(folder.resolve(name)));
+  }
+
+  @Override
+  public void sync() {
+    Io.run(() -> DurableFiles.sync(folder));
+  }
+
+  @Override
+  public void freeAfter(String name, BooleanSupplier replacing) {
+    Io.run(() -> new Freeing().replaced(folder.resolve(name), replacing::getAsBoolean));
+  }
+
+  @Override
+  public String toString() {
+    return folder.toString();
+  }
+
   private static final class ChannelFile implements File {
     /** The JDK reads through a direct buffer of the whole length asked for, and keeps it. */
     private static final int MOST_READ_AT_ONCE = 128 << 10;
@@ -56,9 +125,9 @@ public final class FolderDisk implements Disk {
     private final FileChannel channel;
     private volatile long size;
 
-    ChannelFile(FileChannel channel, long size) {
+    ChannelFile(FileChannel channel) throws IOException {
       this.channel = channel;
-      this.size = size;
+      size = channel.size();
     }
 
     @Override
@@ -67,25 +136,40 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public void append(byte[] bytes) {
-      long start = size;
-      ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      while (buffer.hasRemaining()) {
-        Io.run(() -> channel.write(buffer, start + buffer.position()));
+    public void write(ByteBuffer bytes, long offset) {
+      long end = offset + bytes.remaining();
+      try {
+        while (bytes.hasRemaining()) {
+          channel.write(bytes, end - bytes.remaining());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
-      size = start + bytes.length;
+      size = Math.max(size, end);
     }
 
     @Override
     public byte[] read(long offset, int length) {
-      ByteBuffer buffer = ByteBuffer.allocate(length);
-      while (buffer.position() < length) {
-        buffer.limit(buffer.position() + Math.min(length - buffer.position(), MOST_READ_AT_ONCE));
-        if (Io.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
-          throw new UncheckedIOException(new EOFException("Read past the end of a file"));
-        }
+      byte[] bytes = new byte[length];
+      if (fill(bytes, offset).limit() < length) {
+        throw new UncheckedIOException(new EOFException("Read past the end of a file"));
       }
-      return buffer.array();
+      return bytes;
+    }
+
+    @Override
+    public ByteBuffer readUpTo(long offset, int length) {
+      return fill(new byte[length], offset);
+    }
+
+    private ByteBuffer fill(byte[] bytes, long offset) {
+      int length = bytes.length;
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      for (int read = 0; buffer.position() < length && read >= 0; ) {
+        buffer.limit(buffer.position() + Math.min(length - buffer.position(), MOST_READ_AT_ONCE));
+        read = Io.call(() -> channel.read(buffer, offset + buffer.position()));
+      }
+      return buffer.flip();
     }
 
     @Override

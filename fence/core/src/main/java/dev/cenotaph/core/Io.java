@@ -32,4 +32,13 @@ public final class Io {
       throw new UncheckedIOException(e);
     }
   }
+
+  /** The reverse of {@link #run}, where a caller expects a {@link Disk}'s failure to be checked. */
+  public static void checked(Action operation) throws IOException {
+    try {
+      operation.run();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
 }

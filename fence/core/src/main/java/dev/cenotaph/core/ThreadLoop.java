@@ -48,6 +48,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return System.currentTimeMillis();
   }
 
+  /** Like {@link #close}, but does not wait, so the loop's own thread may call it. */
+  public void shutDown() {
+    executor.shutdown();
+  }
+
   /** Finishes the tasks that are due and drops the rest. Not for the loop's own thread. */
   @Override
   public void close() {

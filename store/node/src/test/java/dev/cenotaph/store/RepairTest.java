@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,6 +125,8 @@ class RepairTest {
     assertThat(report.setAside()).isNotNull();
     far.awaitCaughtUpWith(primary);
     awaitDiverged(near);
+    // If it had just seeded itself when its primary went away, it opens only after a silence.
+    until(() -> near.condition() == Condition.SERVING);
     assertThat(near.keysOf("bob")).isEqualTo(keys(0, 3));
   }
 

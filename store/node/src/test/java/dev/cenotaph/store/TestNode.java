@@ -10,6 +10,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.Target;
@@ -195,6 +196,10 @@ final class TestNode implements AutoCloseable {
   void serve(Tuning tuning) throws IOException {
     start(tuning);
     awaitServing();
+  }
+
+  Condition condition() {
+    return fencing.condition();
   }
 
   void awaitServing() {

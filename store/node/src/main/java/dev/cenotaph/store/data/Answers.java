@@ -5,7 +5,6 @@ import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
-import dev.cenotaph.store.log.Staging;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

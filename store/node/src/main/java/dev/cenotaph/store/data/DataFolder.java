@@ -1,6 +1,7 @@
 package dev.cenotaph.store.data;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.log.Lineage;
@@ -24,13 +25,12 @@ public record DataFolder(Path root) {
 
   /** The lineage of the log that the data last followed. A restore leaves it as it is. */
   public Lineage lineage() {
-    return Lineage.read(root);
+    return Lineage.read(new FolderDisk(root));
   }
 
-  public void keep(Lineage lineage) throws IOException {
+  public void keep(Lineage lineage) {
     if (!lineage.equals(lineage())) {
-      DurableFiles.createFolder(root);
-      lineage.write(root);
+      lineage.write(new FolderDisk(root));
     }
   }
 

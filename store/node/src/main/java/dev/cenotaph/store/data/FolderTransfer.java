@@ -32,7 +32,7 @@ public final class FolderTransfer {
   }
 
   /** Sends a file in pieces, at least one. */
-  public static void sendFile(Path file, Consumer<ByteString> out) throws IOException {
+  private static void sendFile(Path file, Consumer<ByteString> out) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] piece;
       do {

@@ -2,7 +2,9 @@ package dev.cenotaph.store.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.store.log.LogFolder;
 import java.nio.file.Path;
 
 /** Where a store node keeps things. Only {@code data} is replaced by a restore. */
@@ -28,6 +30,18 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   /** A primary's write log. */
   public Path writes() {
     return log.resolve("writes");
+  }
+
+  /** The same folder, as the log sees it. */
+  public LogFolder writeLog() {
+    return logIn(writes());
+  }
+
+  public static LogFolder logIn(Path folder) {
+    return new LogFolder(
+        new FolderDisk(folder.resolveSibling("")),
+        folder.getFileName().toString(),
+        new ValueFolder(folder.resolve(LogFolder.VALUES)));
   }
 
   /** Uploads on their way into the log, which must be on the same file system. */

@@ -5,7 +5,6 @@ import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.store.log.Staging;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 

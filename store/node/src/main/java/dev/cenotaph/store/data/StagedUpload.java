@@ -6,7 +6,6 @@ import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.store.Upload;
-import dev.cenotaph.store.log.Staging;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.cenotaph.store.log;
 import dev.cenotaph.engines.Change;
 import java.util.concurrent.CompletableFuture;
 
-/** Records on their way into the log. Its methods run on the log's thread, and must not block. */
+/** Records on their way into the log. Its methods run on the log's loop, and must not block. */
 public interface Append {
   /** How many records there are; at least one. */
   int size();

@@ -1,9 +1,9 @@
 package dev.cenotaph.store.log;
 
 import dev.cenotaph.core.Checksum;
-import dev.cenotaph.core.ThreadLoop;
-import java.io.Closeable;
+import dev.cenotaph.core.Loop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,14 +12,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts frames at the end of the log. The next segment is prepared on another thread, and until it
- * is ready the current one simply grows, so a write never waits for it. Segments start small and
+ * Puts frames at the end of the log. The next segment is prepared on another loop, and until it is
+ * ready the current one simply grows, so a write never waits for it. Segments start small and
  * double, which keeps an idle store small.
  *
  * <p>A segment is prepared as zeros, so that a sync changes no metadata. That writes every byte
  * twice, so a log that fills segments quickly, and whose syncs each carry much, goes without.
  */
-final class Appender implements Closeable {
+final class Appender implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
   private static final long FIRST_SEGMENT_BYTES = 1 << 20;
   private static final Duration RETRY = Duration.ofSeconds(10);
@@ -28,18 +28,21 @@ final class Appender implements Closeable {
 
   private final SegmentIndex segments;
   private final long maxSegmentBytes;
-  private final ThreadLoop preparer = new ThreadLoop("log-prepare");
+  private final Loop preparer;
   private final AtomicReference<@Nullable SegmentFile> spare = new AtomicReference<>();
   private SegmentFile file;
   private long sequence;
   private long position;
   private long preparedBytes;
   private long spareBytes;
-  private long rolledAtNanos = System.nanoTime();
+  private long rolledAtNanos;
   private long offset;
   private boolean marked;
 
-  Appender(SegmentIndex segments, SegmentIndex.Tail tail, long maxSegmentBytes) throws IOException {
+  Appender(SegmentIndex segments, SegmentIndex.Tail tail, long maxSegmentBytes, Loop preparer)
+      throws IOException {
+    this.preparer = preparer;
+    rolledAtNanos = preparer.nanos();
     this.segments = segments;
     this.maxSegmentBytes = maxSegmentBytes;
     file = segments.cutAt(tail);
@@ -51,8 +54,7 @@ final class Appender implements Closeable {
   }
 
   /** Writes and syncs a frame whose records start after room for a header in {@code buffer}. */
-  synchronized void append(byte[] buffer, int length, long last, long fencePosition)
-      throws IOException {
+  synchronized void append(byte[] buffer, int length, long last, long fencePosition) {
     if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes) {
       roll();
     }
@@ -69,7 +71,7 @@ final class Appender implements Closeable {
   }
 
   /** Follows the last frame with a sync mark, so that damage to it cannot pass for a torn write. */
-  synchronized void markSynced() throws IOException {
+  synchronized void markSynced() {
     if (!marked && position > SegmentFile.FIRST_FRAME) {
       file.writeSyncMark(position, offset);
       marked = true;
@@ -77,7 +79,7 @@ final class Appender implements Closeable {
   }
 
   /** Moves on from a segment, unless the next is not ready. Says if it takes no more frames. */
-  synchronized boolean leave(long segment) throws IOException {
+  synchronized boolean leave(long segment) {
     if (sequence == segment) {
       roll();
     }
@@ -89,11 +91,11 @@ final class Appender implements Closeable {
     return offset;
   }
 
-  private void roll() throws IOException {
-    // Only the last segments may be without a frame.
+  private void roll() {
+    // An empty segment is never left, because a start takes a gap between frames for damage.
     SegmentFile next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
     if (next != null) {
-      long now = System.nanoTime();
+      long now = preparer.nanos();
       boolean busy = position > BUSY_BYTES_PER_S * ((now - rolledAtNanos) / 1e9);
       rolledAtNanos = now;
       file.close();
@@ -111,7 +113,7 @@ final class Appender implements Closeable {
         () -> {
           try {
             spare.set(segments.create(nextSequence, bytes));
-          } catch (IOException e) {
+          } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot prepare the next log segment: {}", e.toString());
             preparer.schedule(RETRY, () -> prepare(nextSequence, bytes));
           }
@@ -119,8 +121,7 @@ final class Appender implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    preparer.close();
+  public void close() {
     SegmentFile unused = spare.get();
     try (unused) {
       file.close();

@@ -2,11 +2,8 @@ package dev.cenotaph.store.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.protocol.Json;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,12 +26,13 @@ record History(int format, long logId, List<Epoch> epochs) {
     checkArgument(epochs != null && !epochs.isEmpty(), "a history needs an epoch");
   }
 
-  static History read(Path folder) {
-    return Json.read(folder.resolve(FILE), History.class);
+  static History read(Disk folder) throws LogDamagedException {
+    return JsonFiles.read(folder, FILE, History.class)
+        .orElseThrow(() -> new LogDamagedException(folder + "/" + FILE + " is missing"));
   }
 
-  void write(Path folder) throws IOException {
-    DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(this));
+  void write(Disk folder) {
+    JsonFiles.write(folder, FILE, this);
   }
 
   Epoch newest() {

@@ -2,14 +2,10 @@ package dev.cenotaph.store.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.v1.EpochSpan;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -61,13 +57,12 @@ public record Lineage(int format, List<Span> spans) {
   }
 
   /** The lineage that a folder keeps, or {@link #NONE}. */
-  public static Lineage read(Path folder) {
-    Path file = folder.resolve(FILE);
-    return Files.exists(file) ? Json.read(file, Lineage.class) : NONE;
+  public static Lineage read(Disk folder) {
+    return JsonFiles.read(folder, FILE, Lineage.class).orElse(NONE);
   }
 
-  public void write(Path folder) throws IOException {
-    DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(this));
+  public void write(Disk folder) {
+    JsonFiles.write(folder, FILE, this);
   }
 
   /** Whether everything up to the marker belongs to this lineage. */

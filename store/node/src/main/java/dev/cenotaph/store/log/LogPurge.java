@@ -3,6 +3,7 @@ package dev.cenotaph.store.log;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -50,8 +51,8 @@ final class LogPurge {
     for (Map.Entry<Long, Long> segment : segments.startingBefore(through).entrySet()) {
       try {
         purge(segment.getValue(), segment.getKey(), through);
-      } catch (IOException e) {
-        // Retention may drop a segment meanwhile, which does as well.
+      } catch (IOException | UncheckedIOException e) {
+        // Retention may drop a segment meanwhile, which removes its records too.
         if (segments.start() <= segment.getKey()) {
           throw e;
         }
@@ -81,7 +82,7 @@ final class LogPurge {
     while (!appender.leave(sequence)) {
       throttle.pause();
     }
-    // In this order, because the log grows: a segment that starts later lowers the answer.
+    // The log's end is read first. If it lies in a later segment, the index already has that one.
     long end = Math.min(appender.offset(), segments.nextStart(after));
     try (SegmentFile copy = segments.draft(sequence)) {
       read(

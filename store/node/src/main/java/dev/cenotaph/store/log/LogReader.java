@@ -1,15 +1,13 @@
 package dev.cenotaph.store.log;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a log's synced frames in order, while it is being written. For one thread. */
-public final class LogReader implements Closeable {
+public final class LogReader implements AutoCloseable {
   private static final int BATCH_BYTES = 512 << 10;
 
   private final SegmentIndex segments;
@@ -94,10 +92,8 @@ public final class LogReader implements Closeable {
       revision = segments.revision(needed);
       try {
         file = segments.open(needed);
-      } catch (NoSuchFileException e) {
-        throw after < segments.start()
-            ? new LogTrimmedException(after)
-            : new LogDamagedException(e.getFile() + " is missing");
+      } catch (LogDamagedException e) {
+        throw after < segments.start() ? new LogTrimmedException(after) : e;
       }
       sequence = needed;
       position = SegmentFile.FIRST_FRAME;
@@ -106,7 +102,7 @@ public final class LogReader implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (file != null) {
       file.close();
       file = null;

@@ -38,9 +38,8 @@ public final class RecordCodec {
       writeRow(put.subject(), put.generation(), put.key(), out);
       if (put.value() instanceof Value.InFile staged) {
         out.writeUInt64NoTag(staged.size());
-        out.writeFixed32NoTag(Staging.crcOf(staged));
-        files.adopt(staged, put.offset());
-        Value kept = new Value.InFile(files.path(put.offset()), staged.size());
+        out.writeFixed32NoTag(staged.checksum());
+        Value kept = files.adopt(staged, put.offset());
         return new Change.Put(put.offset(), put.subject(), put.generation(), put.key(), kept);
       }
       out.writeBytesNoTag(put.value().load());

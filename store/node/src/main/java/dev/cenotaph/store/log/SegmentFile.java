@@ -1,21 +1,13 @@
 package dev.cenotaph.store.log;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import com.google.common.base.Strings;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Checksum;
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A frame header's CRC also covers the log id, which no client knows, so the bytes of a value
  * cannot pass for a frame. A frame that holds no offsets is a sync mark; see {@link RecordScan}.
  */
-final class SegmentFile implements Closeable, Framing {
+final class SegmentFile implements AutoCloseable, Framing {
   static final int FIRST_FRAME = 24;
   static final int FRAME_HEADER_BYTES = 40;
   static final int ALIGNMENT = 8;
@@ -51,85 +43,90 @@ final class SegmentFile implements Closeable, Framing {
     }
   }
 
-  private final Path path;
+  private final Disk folder;
+  private final String name;
   private final long logId;
-  private final FileChannel channel;
+  private final Disk.File file;
 
-  private SegmentFile(Path path, long logId, FileChannel channel) {
-    this.path = path;
+  private SegmentFile(Disk folder, String name, long logId, Disk.File file) {
+    this.folder = folder;
+    this.name = name;
     this.logId = logId;
-    this.channel = channel;
+    this.file = file;
   }
 
-  static Path path(Path folder, long sequence) {
-    return folder.resolve("%016d.log".formatted(sequence));
+  static String name(long sequence) {
+    return Strings.padStart(Long.toString(sequence), 16, '0') + ".log";
   }
 
   /** Creates a segment of written zeros, so that syncing a frame later changes no metadata. */
-  static void create(Path folder, long logId, long sequence, long bytes) throws IOException {
-    Path draft = folder.resolve("segment.new");
-    try (var file =
-        new SegmentFile(draft, logId, FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE))) {
+  static void create(Disk folder, long logId, long sequence, long bytes) {
+    String draft = "segment.new";
+    try (var segment = new SegmentFile(folder, draft, logId, folder.draft(draft))) {
       ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, bytes));
       for (long at = 0; at < bytes; at += zeros.capacity()) {
-        file.write(zeros.clear(), at);
+        segment.file.write(zeros.clear(), at);
         // Small steps keep the disk's queue short for the syncs that clients wait on.
         if (at > 0 && at % ZEROS_PER_SYNC == 0) {
-          file.sync();
+          segment.sync();
         }
       }
-      file.writeHeader(sequence);
-      file.sync();
+      segment.writeHeader(sequence);
+      segment.sync();
     }
-    DurableFiles.rename(draft, path(folder, sequence));
+    folder.rename(draft, name(sequence));
   }
 
   /** A segment with no frames and no zeros, under any name. */
-  static SegmentFile draft(Path path, long logId, long sequence) throws IOException {
-    var file = new SegmentFile(path, logId, FileChannel.open(path, CREATE_NEW, WRITE));
+  static SegmentFile draft(Disk folder, String name, long logId, long sequence) {
+    var segment = new SegmentFile(folder, name, logId, folder.draft(name));
     try {
-      file.writeHeader(sequence);
-      return file;
-    } catch (IOException e) {
-      file.close();
+      segment.writeHeader(sequence);
+      return segment;
+    } catch (RuntimeException e) {
+      segment.close();
       throw e;
     }
   }
 
-  private void writeHeader(long sequence) throws IOException {
+  private void writeHeader(long sequence) {
     ByteBuffer header = ByteBuffer.allocate(FIRST_FRAME);
-    write(header.putInt(MAGIC).putInt(VERSION).putLong(logId).putLong(sequence).flip(), 0);
+    file.write(header.putInt(MAGIC).putInt(VERSION).putLong(logId).putLong(sequence).flip(), 0);
   }
 
-  static SegmentFile open(Path folder, long logId, long sequence) throws IOException {
-    Path path = path(folder, sequence);
-    var file = new SegmentFile(path, logId, FileChannel.open(path, READ, WRITE));
+  static SegmentFile open(Disk folder, long logId, long sequence) throws IOException {
+    String name = name(sequence);
+    Disk.File file = folder.openExisting(name);
+    if (file == null) {
+      throw new LogDamagedException(folder + "/" + name + " is missing");
+    }
+    var segment = new SegmentFile(folder, name, logId, file);
     try {
-      file.checkHeader(sequence);
-      return file;
-    } catch (IOException e) {
-      file.close();
+      segment.checkHeader(sequence);
+      return segment;
+    } catch (IOException | RuntimeException e) {
+      segment.close();
       throw e;
     }
   }
 
   private void checkHeader(long sequence) throws IOException {
-    ByteBuffer header = read(0, FIRST_FRAME);
+    ByteBuffer header = file.readUpTo(0, FIRST_FRAME);
     if (header.limit() < FIRST_FRAME || header.getInt() != MAGIC) {
       throw damagedAt(0);
     }
     int version = header.getInt();
     if (version != VERSION) {
-      throw new IOException(path + ": this release reads format " + VERSION + ", not " + version);
+      throw new IOException(path() + ": this release reads format " + VERSION + ", not " + version);
     }
     if (header.getLong() != logId || header.getLong() != sequence) {
-      throw new LogDamagedException(path + " does not belong at this place in this log");
+      throw new LogDamagedException(path() + " does not belong at this place in this log");
     }
   }
 
   /** The header at this position, or null if there is no sound one. */
-  @Nullable Header header(long position) throws IOException {
-    ByteBuffer bytes = read(position, FRAME_HEADER_BYTES);
+  @Nullable Header header(long position) {
+    ByteBuffer bytes = file.readUpTo(position, FRAME_HEADER_BYTES);
     return bytes.limit() < FRAME_HEADER_BYTES || length(bytes, 0) < 0
         ? null
         : parseHeader(bytes, position);
@@ -147,8 +144,8 @@ final class SegmentFile implements Closeable, Framing {
   }
 
   /** The header's frame, or null if its records are cut short or changed. */
-  @Nullable Frame frame(Header header) throws IOException {
-    ByteBuffer records = read(header.position() + FRAME_HEADER_BYTES, header.length());
+  @Nullable Frame frame(Header header) {
+    ByteBuffer records = file.readUpTo(header.position() + FRAME_HEADER_BYTES, header.length());
     if (records.limit() < header.length() || Checksum.of(records) != header.crc()) {
       return null;
     }
@@ -163,7 +160,7 @@ final class SegmentFile implements Closeable, Framing {
   SegmentIndex.Tail scan(long sequence, long after) throws IOException {
     long[] offset = {after};
     RecordScan.End end =
-        new RecordScan(this, this::read, size())
+        new RecordScan(this, file::readUpTo, size())
             .walk(
                 FIRST_FRAME,
                 frame -> {
@@ -179,7 +176,7 @@ final class SegmentFile implements Closeable, Framing {
   /** Whether a sound frame header lies anywhere past this position. */
   boolean hasFrameBeyond(long position) throws IOException {
     long size = size();
-    return new RecordScan(this, this::read, size).recordAfter(position) < size;
+    return new RecordScan(this, file::readUpTo, size).recordAfter(position) < size;
   }
 
   @Override
@@ -212,7 +209,7 @@ final class SegmentFile implements Closeable, Framing {
   /**
    * Says that the frames before a position, through an offset, are synced. A frame may replace it.
    */
-  void writeSyncMark(long position, long offset) throws IOException {
+  void writeSyncMark(long position, long offset) {
     writeFrame(new byte[FRAME_HEADER_BYTES], new Header(position, 0, offset, offset, 0, 0));
   }
 
@@ -222,17 +219,17 @@ final class SegmentFile implements Closeable, Framing {
    * @param buffer room for the header, then the records, then room for padding; the header's
    *     checksum is worked out here
    */
-  void writeFrame(byte[] buffer, Header header) throws IOException {
+  void writeFrame(byte[] buffer, Header header) {
     ByteBuffer frame = ByteBuffer.wrap(buffer, 0, padded(header.length()));
     frame.putInt(FRAME_MAGIC).putInt(header.length());
     frame.putLong(header.after()).putLong(header.last()).putLong(header.fencePosition());
     frame.putInt(header.crc()).putInt(headerCrc(frame, 0));
     Arrays.fill(buffer, FRAME_HEADER_BYTES + header.length(), frame.limit(), (byte) 0);
-    write(frame.rewind(), header.position());
+    file.write(frame.rewind(), header.position());
   }
 
   /** Adds a frame at the end of a {@link #draft}, and returns the new end. */
-  long append(Frame frame) throws IOException {
+  long append(Frame frame) {
     int length = frame.records().size();
     byte[] buffer = new byte[padded(length)];
     frame.records().copyTo(buffer, FRAME_HEADER_BYTES);
@@ -243,25 +240,25 @@ final class SegmentFile implements Closeable, Framing {
     return header.end();
   }
 
-  long size() throws IOException {
-    return channel.size();
+  long size() {
+    return file.size();
   }
 
-  void truncate(long size) throws IOException {
-    channel.truncate(size);
+  void truncate(long size) {
+    file.truncate(size);
   }
 
-  void sync() throws IOException {
-    channel.force(false);
+  void sync() {
+    file.sync();
   }
 
   LogDamagedException damagedAt(long position) {
-    return new LogDamagedException(path + " is damaged at byte " + position);
+    return new LogDamagedException(path() + " is damaged at byte " + position);
   }
 
   @Override
-  public void close() throws IOException {
-    channel.close();
+  public void close() {
+    file.close();
   }
 
   private int headerCrc(ByteBuffer bytes, int at) {
@@ -272,19 +269,7 @@ final class SegmentFile implements Closeable, Framing {
     return (FRAME_HEADER_BYTES + length + ALIGNMENT - 1) & -ALIGNMENT;
   }
 
-  /** Reads as much of the range as the file has. */
-  private ByteBuffer read(long position, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(length);
-    int read = 0;
-    while (buffer.hasRemaining() && read >= 0) {
-      read = channel.read(buffer, position + buffer.position());
-    }
-    return buffer.flip();
-  }
-
-  private void write(ByteBuffer buffer, long position) throws IOException {
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, position + buffer.position());
-    }
+  private String path() {
+    return folder + "/" + name;
   }
 }

@@ -1,20 +1,15 @@
 package dev.cenotaph.store.log;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.io.MoreFiles;
-import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.core.Freeing;
+import dev.cenotaph.core.Disk;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Which segment file holds which offsets. Thread-safe. */
@@ -27,15 +22,16 @@ final class SegmentIndex {
   record Tail(long sequence, long position, long offset, @Nullable LogDamagedException damage) {}
 
   private static final String DRAFT = "purged-segment.new";
+  private static final Pattern NAME = Pattern.compile("\\d{16}\\.log");
 
-  private final Path folder;
+  private final Disk folder;
   private final long logId;
   private final Multiset<Long> revisions = ConcurrentHashMultiset.create();
 
   /** Each segment's sequence number, by the offset that its first frame comes after. */
   private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
 
-  SegmentIndex(Path folder, long logId) {
+  SegmentIndex(Disk folder, long logId) {
     this.folder = folder;
     this.logId = logId;
   }
@@ -113,10 +109,10 @@ final class SegmentIndex {
   }
 
   /** The size of the segments that lie wholly past this offset. */
-  long bytesAfter(long offset) throws IOException {
+  long bytesAfter(long offset) {
     long bytes = 0;
     for (long sequence : sequences.tailMap(offset, true).values()) {
-      bytes += Files.size(SegmentFile.path(folder, sequence));
+      bytes += folder.size(SegmentFile.name(sequence));
     }
     return bytes;
   }
@@ -146,22 +142,25 @@ final class SegmentIndex {
   }
 
   /** Starts a file that is to take a segment's place. There is one at a time. */
-  SegmentFile draft(long sequence) throws IOException {
-    return SegmentFile.draft(folder.resolve(DRAFT), logId, sequence);
+  SegmentFile draft(long sequence) {
+    return SegmentFile.draft(folder, DRAFT, logId, sequence);
   }
 
   /** Puts the synced draft in a segment's place, unless that has been dropped meanwhile. */
-  void replaceByDraft(long sequence) throws IOException {
-    new Freeing().replaced(SegmentFile.path(folder, sequence), () -> moveDraftTo(sequence));
+  void replaceByDraft(long sequence) {
+    folder.freeAfter(SegmentFile.name(sequence), () -> moveDraftTo(sequence));
   }
 
-  private synchronized boolean moveDraftTo(long sequence) throws IOException {
+  private synchronized boolean moveDraftTo(long sequence) {
     if (!sequences.containsValue(sequence)) {
       return false;
     }
-    Files.move(folder.resolve(DRAFT), SegmentFile.path(folder, sequence), ATOMIC_MOVE);
-    revisions.add(sequence);
-    DurableFiles.sync(folder);
+    try {
+      folder.rename(DRAFT, SegmentFile.name(sequence));
+    } finally {
+      // A rename whose sync failed has replaced the file all the same.
+      revisions.add(sequence);
+    }
     return true;
   }
 
@@ -171,19 +170,17 @@ final class SegmentIndex {
   }
 
   /** Deletes the draft, and segments before the log's start, which nothing can read. */
-  synchronized void dropStrays() throws IOException {
-    if (Files.deleteIfExists(folder.resolve(DRAFT))) {
-      DurableFiles.sync(folder);
-    }
+  synchronized void dropStrays() {
+    folder.delete(DRAFT);
     deleteThrough(sequences.firstEntry().getValue() - 1);
   }
 
   /** Drops the oldest segment, and any before it whose first frame is unreadable. */
-  synchronized void dropOldest() throws IOException {
+  synchronized void dropOldest() {
     deleteThrough(sequences.pollFirstEntry().getValue());
   }
 
-  private void deleteThrough(long oldest) throws IOException {
+  private void deleteThrough(long oldest) {
     for (long sequence : onDisk()) {
       if (sequence <= oldest) {
         delete(sequence);
@@ -192,17 +189,15 @@ final class SegmentIndex {
   }
 
   /** One at a time and durably, so that a crash leaves no gap in the sequence. */
-  private void delete(long sequence) throws IOException {
-    Files.delete(SegmentFile.path(folder, sequence));
+  private void delete(long sequence) {
+    folder.delete(SegmentFile.name(sequence));
     revisions.setCount(sequence, 0);
-    DurableFiles.sync(folder);
   }
 
-  private List<Long> onDisk() throws IOException {
-    return MoreFiles.listFiles(folder).stream()
-        .filter(file -> file.getFileName().toString().matches("\\d{16}\\.log"))
-        .map(file -> Long.parseLong(MoreFiles.getNameWithoutExtension(file)))
-        .sorted()
+  private List<Long> onDisk() {
+    return folder.list().stream()
+        .filter(name -> NAME.matcher(name).matches())
+        .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
         .toList();
   }
 }

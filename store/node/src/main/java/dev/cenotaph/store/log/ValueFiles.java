@@ -1,18 +1,12 @@
 package dev.cenotaph.store.log;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
-import dev.cenotaph.core.DurableFiles;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.engines.Value;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,50 +14,81 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 
 /** Values too large for a frame, each in a file named by its record's offset. Thread-safe. */
 public final class ValueFiles {
-  private final Path folder;
+  /** The most of a value that is held in memory at once. */
+  public static final int PIECE_BYTES = 512 << 10;
+
+  private static final Pattern NAME = Pattern.compile("\\d{1,18}");
+
+  private final Disk folder;
+  private final ValueStore store;
   private final NavigableMap<Long, Long> sizes = new ConcurrentSkipListMap<>();
   private final AtomicLong purges = new AtomicLong();
 
-  public ValueFiles(Path folder) throws IOException {
+  public ValueFiles(Disk folder, ValueStore store) {
     this.folder = folder;
-    DurableFiles.createFolder(folder);
-    for (Path file : MoreFiles.listFiles(folder)) {
-      String name = file.getFileName().toString();
-      if (name.matches("\\d{1,18}")) {
-        sizes.put(Long.parseLong(name), Files.size(file));
+    this.store = store;
+    for (String name : folder.list()) {
+      if (NAME.matcher(name).matches()) {
+        sizes.put(Long.parseLong(name), folder.size(name));
       }
     }
   }
 
-  /** Makes a staged value the side file of a record, durably. */
-  void adopt(Value.InFile staged, long offset) throws IOException {
-    DurableFiles.rename(staged.file(), path(offset));
+  /** Makes a staged value the side file of a record, durably, and says where it now is. */
+  Value.InFile adopt(Value.InFile staged, long offset) throws IOException {
+    store.moveIn(staged, name(offset));
     sizes.put(offset, staged.size());
+    return store.value(name(offset), staged.size());
   }
 
   /** Adds a piece to a replica's copy of a value. */
-  public void receive(long offset, ByteString piece) throws IOException {
-    try (OutputStream out = Files.newOutputStream(path(offset), CREATE, APPEND)) {
-      piece.writeTo(out);
+  public void receive(long offset, ByteString piece) {
+    try (Disk.File file = folder.openUnsynced(name(offset))) {
+      file.write(piece.asReadOnlyByteBuffer(), file.size());
     }
     sizes.merge(offset, (long) piece.size(), Long::sum);
   }
 
-  Value.InFile verified(long offset, long size, int crc) throws IOException {
-    Path file = path(offset);
-    if (!Files.exists(file) || MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt() != crc) {
-      throw new LogDamagedException(file + " is missing or damaged");
+  /** Part of a value. Only the last is shorter than {@link #PIECE_BYTES}, and it may be empty. */
+  public ByteString piece(long offset, long from) throws IOException {
+    try (Disk.File file = folder.openExisting(name(offset))) {
+      if (file == null) {
+        throw new IOException(folder + "/" + offset + " has been deleted");
+      }
+      return UnsafeByteOperations.unsafeWrap(piece(file, from));
     }
-    // An engine may keep a link to the file, and a replica's copy has not been synced.
-    DurableFiles.sync(file);
-    return new Value.InFile(file, size);
   }
 
-  public Path path(long offset) {
-    return folder.resolve(Long.toString(offset));
+  private static ByteBuffer piece(Disk.File file, long from) {
+    return file.readUpTo(from, (int) Math.min(PIECE_BYTES, file.size() - from));
+  }
+
+  Value.InFile verified(long offset, long size, int crc) throws LogDamagedException {
+    try (Disk.File file = folder.openExisting(name(offset))) {
+      if (file == null || checksum(file) != crc) {
+        throw new LogDamagedException(folder + "/" + offset + " is missing or damaged");
+      }
+      // An engine may keep a link to the file, and a replica's copy has not been synced.
+      file.sync();
+    }
+    return store.value(name(offset), size);
+  }
+
+  private static int checksum(Disk.File file) {
+    CRC32C crc = new CRC32C();
+    for (long from = 0; from < file.size(); from += PIECE_BYTES) {
+      crc.update(piece(file, from));
+    }
+    return (int) crc.getValue();
+  }
+
+  private static String name(long offset) {
+    return Long.toString(offset);
   }
 
   /** The offsets in a frame whose records have a side file. */
@@ -76,7 +101,7 @@ public final class ValueFiles {
   }
 
   /** Deletes the files of a stretch of the log, except those that its records still name. */
-  void purge(long after, long last, Set<Long> needed) throws IOException {
+  void purge(long after, long last, Set<Long> needed) {
     Map<Long, Long> unneeded =
         Maps.filterKeys(sizes.subMap(after, false, last, true), at -> !needed.contains(at));
     if (!unneeded.isEmpty()) {
@@ -100,21 +125,21 @@ public final class ValueFiles {
   }
 
   /** Makes the deletions so far durable. */
-  public void syncFolder() throws IOException {
-    DurableFiles.sync(folder);
+  public void syncFolder() {
+    folder.sync();
   }
 
-  public void deleteThrough(long offset) throws IOException {
+  public void deleteThrough(long offset) {
     delete(sizes.headMap(offset, true));
   }
 
-  public void deleteAfter(long offset) throws IOException {
+  public void deleteAfter(long offset) {
     delete(sizes.tailMap(offset, false));
   }
 
-  private void delete(Map<Long, Long> range) throws IOException {
+  private void delete(Map<Long, Long> range) {
     for (long offset : range.keySet()) {
-      Files.deleteIfExists(path(offset));
+      folder.deleteUnsynced(name(offset));
       sizes.remove(offset);
     }
   }

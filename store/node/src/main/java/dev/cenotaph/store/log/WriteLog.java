@@ -1,21 +1,18 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One log folder. It can be read once it is open, and written once it has {@link #begin begun}. */
-public final class WriteLog implements Closeable {
+public final class WriteLog implements AutoCloseable {
   /** How far past every known offset a log starts that replaces a lost one. */
   public static final long OFFSETS_SKIPPED = 1L << 40;
 
@@ -31,7 +28,7 @@ public final class WriteLog implements Closeable {
     DIVERGED
   }
 
-  private final Path folder;
+  private final Disk folder;
   private final SegmentIndex segments;
   private final SegmentIndex.Tail tail;
   private final ValueFiles files;
@@ -39,42 +36,42 @@ public final class WriteLog implements Closeable {
   private volatile History history;
   private volatile Lineage lineage;
   private volatile @Nullable GroupCommit writer;
-  private LongConsumer syncNanos = nanos -> {};
 
   /** Opens a log, changing none of its records. */
-  public WriteLog(Path folder) throws IOException {
-    this.folder = folder;
-    if (!Files.exists(folder.resolve(History.FILE))) {
-      throw new LogDamagedException(folder.resolve(History.FILE) + " is missing");
+  public WriteLog(LogFolder place) throws IOException {
+    if (!place.exists()) {
+      throw new LogDamagedException(place + " is missing");
     }
+    folder = place.parent().folder(place.name());
     history = History.read(folder);
     earlier = Lineage.read(folder);
     lineage = history.after(earlier);
     segments = new SegmentIndex(folder, history.logId());
     tail = segments.load(history.epochs().get(0).after());
-    files = new ValueFiles(folder.resolve("values"));
+    files = new ValueFiles(folder.folder(LogFolder.VALUES), place.values());
   }
 
   /** The marker of a history that starts after this offset. */
-  public static LogMarker newHistory(long after) {
-    return new LogMarker(new SecureRandom().nextLong() | 1, after);
+  public static LogMarker newHistory(long after, RandomGenerator random) {
+    return new LogMarker(random.nextLong() | 1, after);
   }
 
-  /** Creates an empty log that continues from a {@link #newHistory}, in a folder not yet there. */
-  public static void create(Path folder, LogMarker start) throws IOException {
-    create(folder, start, Lineage.NONE);
-  }
-
-  /** The same, for a log whose first record follows data of this lineage. */
-  public static void create(Path folder, LogMarker start, Lineage earlier) throws IOException {
-    Path draft = folder.resolveSibling(folder.getFileName() + ".new");
-    DurableFiles.createFolder(draft);
+  /**
+   * Creates an empty log that continues from a {@link #newHistory}, in a folder not yet there.
+   *
+   * @param earlier the lineage of the data that its first record follows
+   * @param random for the log's id, which no client may be able to guess
+   */
+  public static void create(
+      LogFolder place, LogMarker start, Lineage earlier, RandomGenerator random) {
+    String draftName = place.name() + ".new";
+    Disk draft = place.parent().folder(draftName);
     var first = new History.Epoch(start.logId(), start.offset());
-    var history = new History(History.FORMAT, new SecureRandom().nextLong(), List.of(first));
+    var history = new History(History.FORMAT, random.nextLong(), List.of(first));
     SegmentFile.create(draft, history.logId(), 1, SegmentFile.FIRST_FRAME);
     history.write(draft);
     earlier.write(draft);
-    DurableFiles.rename(draft, folder);
+    place.parent().rename(draftName, place.name());
   }
 
   /** Why synced records are missing from the end, if they are. Those before can still be read. */
@@ -94,22 +91,17 @@ public final class WriteLog implements Closeable {
     }
   }
 
-  /** Before {@link #begin}: who hears, on the log's thread, how long each frame's sync took. */
-  public void timeSyncs(LongConsumer nanos) {
-    syncNanos = nanos;
-  }
-
   /** Cuts off a torn write, starts a new epoch, and hands all later records to the sink. */
-  public void begin(ChangeSink sink, long maxSegmentBytes) throws IOException {
+  public void begin(ChangeSink sink, LogEnvironment env) throws IOException {
     checkTail();
-    var appender = new Appender(segments, tail, maxSegmentBytes);
+    var appender = new Appender(segments, tail, env.sizes().segmentBytes(), env.preparer());
     files.deleteAfter(tail.offset());
-    var epoch = new History.Epoch(newHistory(tail.offset()).logId(), tail.offset());
+    var epoch = new History.Epoch(newHistory(tail.offset(), env.random()).logId(), tail.offset());
     History next = history.then(epoch, segments.start());
     next.write(folder);
     history = next;
     lineage = next.after(earlier);
-    writer = new GroupCommit(appender, tail.offset(), files, sink, syncNanos);
+    writer = new GroupCommit(appender, tail.offset(), files, sink, env);
   }
 
   /** Queues records, in the order of the calls. The caller bounds how many it has waiting. */
@@ -133,7 +125,7 @@ public final class WriteLog implements Closeable {
 
   /** Whether the log was created by a release in which the authority kept no mark of it. */
   public boolean predatesMarks() {
-    return !Files.exists(folder.resolve(Lineage.FILE));
+    return !folder.exists(Lineage.FILE);
   }
 
   /** How many times the log has begun, for as long as no segment has been dropped. */
@@ -168,7 +160,8 @@ public final class WriteLog implements Closeable {
   }
 
   /**
-   * A trimmed log may have forgotten its first epochs. Those of a lost log lie much further back.
+   * Whether the marker may belong to an early epoch that this trimmed log no longer lists. A marker
+   * of a log that was lost and replaced is told apart by lying about {@link #OFFSETS_SKIPPED} back.
    */
   private boolean forgotten(LogMarker marker) {
     long known = lineage.spans().get(0).after();
@@ -187,7 +180,7 @@ public final class WriteLog implements Closeable {
   }
 
   /** The disk that the records past this offset take, to within a segment. */
-  public long bytesAfter(long offset) throws IOException {
+  public long bytesAfter(long offset) {
     return segments.bytesAfter(offset) + files.bytesAfter(offset);
   }
 
@@ -195,7 +188,7 @@ public final class WriteLog implements Closeable {
    * Drops whole segments that end at or before this offset, as long as {@code keepBytes} of newer
    * ones are left. One thread calls this and {@link #bytesAfter}.
    */
-  public void dropThrough(long offset, long keepBytes) throws IOException {
+  public void dropThrough(long offset, long keepBytes) {
     while (segments.secondStart() <= offset && bytesAfter(segments.secondStart()) >= keepBytes) {
       segments.dropOldest();
     }
@@ -206,7 +199,7 @@ public final class WriteLog implements Closeable {
    * Like {@link #dropThrough}, but takes only one step of the way. A disk that is told of freed
    * blocks holds up every sync meanwhile, so a call frees little, and more if it has fallen behind.
    */
-  public void dropTowards(long offset, long keepBytes) throws IOException {
+  public void dropTowards(long offset, long keepBytes) {
     dropThrough(segments.startAfterShare(offset, STEPS_TO_DROP_ALL), keepBytes);
   }
 
@@ -216,13 +209,14 @@ public final class WriteLog implements Closeable {
    */
   public void purge(long through, Tombstones tombstones, Throttle throttle) throws IOException {
     Appender appender = Objects.requireNonNull(writer, "the log has not begun").appender();
-    new LogPurge(segments, appender, files, tombstones, throttle).run(through);
+    Io.checked(() -> new LogPurge(segments, appender, files, tombstones, throttle).run(through));
   }
 
+  /** Closes the files, once the loops that it began with have finished their tasks. */
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (writer != null) {
-      writer.close();
+      writer.appender().close();
     }
   }
 }

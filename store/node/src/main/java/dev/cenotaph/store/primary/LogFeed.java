@@ -1,12 +1,13 @@
 package dev.cenotaph.store.primary;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.LogTrimmedException;
+import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.LogFrame;
 import dev.cenotaph.store.v1.LogPiece;
@@ -54,9 +55,12 @@ record LogFeed(PrimaryIncarnation term, WriteLog log, Outbound<LogPiece> out) {
     LogPiece.Builder message = piece();
     for (Frame frame : frames) {
       for (long offset : log.valueFiles().offsetsIn(frame)) {
-        FolderTransfer.sendFile(
-            log.valueFiles().path(offset),
-            bytes -> out.send(piece().setValueOffset(offset).setValue(bytes).build()));
+        long from = 0;
+        for (boolean more = true; more; from += ValueFiles.PIECE_BYTES) {
+          ByteString bytes = log.valueFiles().piece(offset, from);
+          out.send(piece().setValueOffset(offset).setValue(bytes).build());
+          more = bytes.size() == ValueFiles.PIECE_BYTES;
+        }
       }
       message.addFrames(
           LogFrame.newBuilder()

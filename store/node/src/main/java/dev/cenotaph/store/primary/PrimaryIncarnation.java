@@ -19,6 +19,7 @@ import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,7 @@ final class PrimaryIncarnation implements Closeable {
   private final Parts parts;
   private final StoreIncarnation session;
   private final @Nullable WriteLog log;
+  private final LogThreads threads = new LogThreads();
   private final Thread roller = new Thread(this::rollForward, "roll-forward");
   private final CountDownLatch closing = new CountDownLatch(1);
   private volatile boolean awaitingAuthority;
@@ -64,8 +66,8 @@ final class PrimaryIncarnation implements Closeable {
     }
     // The log counts this start before the authority can. One with a damaged end is left as it is.
     if (log != null && log.tailDamage() == null) {
-      log.timeSyncs(parts.logSyncNanos());
-      log.begin(this::apply, parts.tuning().segmentBytes());
+      log.begin(
+          this::apply, threads.environment(parts.tuning().segmentBytes(), parts.logSyncNanos()));
     }
     session = new StoreIncarnation(parts, new LogTrail(parts, this::soundLog));
     if (log != null) {
@@ -124,7 +126,7 @@ final class PrimaryIncarnation implements Closeable {
       stayOut(String.valueOf(e.getMessage()));
     } catch (CancellationException e) {
       LOG.debug("Stopped while rolling forward");
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       Fatal.halt("Cannot read the log", e);
     }
   }
@@ -198,7 +200,8 @@ final class PrimaryIncarnation implements Closeable {
     closing.countDown();
     session.replayer().cancel();
     Uninterruptibles.joinUninterruptibly(roller);
-    try (log) {
+    try (log;
+        threads) {
       session.close();
     }
   }

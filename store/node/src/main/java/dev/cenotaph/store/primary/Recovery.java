@@ -5,14 +5,15 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.log.WriteLog.Fit;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +37,15 @@ final class Recovery {
 
   static Result recover(Parts parts) throws IOException {
     DataFolder data = parts.data();
-    Path folder = parts.layout().writes();
+    LogFolder folder = parts.layout().writeLog();
     Backup backup = parts.backups().newest().orElse(null);
     boolean empty = data.marker().equals(LogMarker.NONE);
-    if (!Files.exists(folder)) {
+    if (!folder.exists()) {
       if (!empty || backup != null) {
         return new Lost(folder + " is missing");
       }
-      WriteLog.create(folder, WriteLog.newHistory(0));
+      var random = new SecureRandom();
+      WriteLog.create(folder, WriteLog.newHistory(0, random), Lineage.NONE, random);
     }
     WriteLog log;
     try {
@@ -82,7 +84,7 @@ final class Recovery {
   static long reachOfLogAndBackup(Parts parts, LogMarker data) throws IOException {
     LogMarker base = parts.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
     long reach = 0;
-    try (WriteLog log = new WriteLog(parts.layout().writes())) {
+    try (WriteLog log = new WriteLog(parts.layout().writeLog())) {
       if (log.fit(base) == Fit.FOLLOWS
           && (base.offset() > data.offset() || log.fit(data) == Fit.DIVERGED)) {
         try (LogReader reader = log.readAfter(base.offset())) {

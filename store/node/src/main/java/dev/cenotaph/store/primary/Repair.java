@@ -15,6 +15,7 @@ import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -149,11 +150,12 @@ final class Repair {
     long kept = data.marker().offset();
     // No offset of a lost record may be used again, whichever copy may still hold that record.
     long highest = sources.stream().mapToLong(source -> source.reaches().offset()).max().orElse(0);
+    var random = new SecureRandom();
     LogMarker start =
-        WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED);
+        WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED, random);
     data.keep(lineage.through(kept));
     backUpAs(start);
-    WriteLog.create(writes, start, lineage.through(kept));
+    WriteLog.create(parts.layout().writeLog(), start, lineage.through(kept), random);
 
     var report =
         new RepairReport(

@@ -23,6 +23,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -129,7 +130,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             stream.onCompleted();
           } catch (StatusRuntimeException e) {
             stream.onError(e);
-          } catch (IOException | CompletionException e) {
+          } catch (IOException | UncheckedIOException | CompletionException e) {
             stream.onError(Status.UNAVAILABLE.withDescription(e.toString()).asRuntimeException());
           } finally {
             calls.release();

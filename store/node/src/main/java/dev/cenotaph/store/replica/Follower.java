@@ -1,12 +1,14 @@
 package dev.cenotaph.store.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.Replayer;
 import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.data.ValueFolder;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogDamagedException;
@@ -22,6 +24,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -75,7 +78,8 @@ final class Follower implements Closeable {
 
   Follower(Parts parts) throws IOException {
     this.parts = parts;
-    files = new ValueFiles(parts.layout().log().resolve("received"));
+    Path received = parts.layout().log().resolve("received");
+    files = new ValueFiles(new FolderDisk(received), new ValueFolder(received));
     session = new StoreIncarnation(parts, new ReceivedTrail(files, parts.data()));
     String store = Objects.requireNonNull(parts.identity().store().primary());
     var primary = parts.config().cluster().nodesOf(store).get(parts.identity().shard());
@@ -150,7 +154,7 @@ final class Follower implements Closeable {
         }
       } catch (StatusRuntimeException e) {
         report(e.getStatus());
-      } catch (IOException e) {
+      } catch (IOException | UncheckedIOException e) {
         reportObstacle(e.toString());
         pause = SLOW_RETRY;
       } catch (CancellationException e) {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Freeing;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
@@ -14,11 +16,14 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.primary.LogThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,14 +61,15 @@ class WriteLogTest {
   @BeforeEach
   void create() throws IOException {
     folder = dir.resolve("writes");
-    WriteLog.create(folder, WriteLog.newHistory(0));
+    create(folder);
   }
 
   @Test
   void everyKindOfRecordComesBackAcrossSegmentsAndRestarts() throws IOException {
     Random random = new Random(1);
     for (int start = 0; start < 4; start++) {
-      try (WriteLog log = begin()) {
+      try (Running running = begin()) {
+        WriteLog log = running.log();
         for (int i = 0; i < 100; i++) {
           append(
               log,
@@ -78,13 +84,14 @@ class WriteLogTest {
       }
     }
     assertThat(segments()).hasSizeGreaterThan(4);
-    assertThat(read(new WriteLog(folder), 0)).hasSizeGreaterThan(400).isEqualTo(synced);
+    assertThat(read(open(), 0)).hasSizeGreaterThan(400).isEqualTo(synced);
   }
 
   @Test
   void aFrameKeepsTheHighestFencePositionSoFar() throws IOException {
-    try (WriteLog log = begin();
-        LogReader reader = log.readAfter(0)) {
+    try (Running running = begin();
+        LogReader reader = running.log().readAfter(0)) {
+      WriteLog log = running.log();
       for (long fencePosition : new long[] {7, 0, 9}) {
         var batch = new Batch(1, fencePosition, at -> put(at, 1), new CompletableFuture<>());
         log.append(batch);
@@ -96,7 +103,8 @@ class WriteLogTest {
 
   @Test
   void aBatchLargerThanAFrameIsAnsweredOnlyWhenAllOfItIsSynced() throws IOException {
-    try (WriteLog log = begin()) {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       append(log, 9, offset -> put(offset, 1 << 20));
       assertThat(log.durableOffset()).isEqualTo(9);
       assertThat(read(log, 0)).isEqualTo(synced);
@@ -105,7 +113,8 @@ class WriteLogTest {
 
   @Test
   void readersSeeNoDamageWhileAPurgeFreesTheSegmentsThatItReplaces() throws IOException {
-    try (WriteLog log = begin(2 * Freeing.STEP_BYTES)) {
+    try (Running running = begin(2 * Freeing.STEP_BYTES)) {
+      WriteLog log = running.log();
       for (int i = 0; i < 30; i++) {
         append(log, 1, offset -> put(offset, 200_000));
       }
@@ -130,7 +139,8 @@ class WriteLogTest {
   void anyTearInTheLastFrameCostsOnlyThatFrame() throws IOException {
     Random random = new Random(2);
     for (int round = 0; round < 40; round++) {
-      try (WriteLog log = begin()) {
+      try (Running running = begin()) {
+        WriteLog log = running.log();
         append(log, 2, offset -> put(offset, 50));
         append(log, 3, offset -> put(offset, 200));
       }
@@ -150,7 +160,7 @@ class WriteLogTest {
         }
       }
       synced.subList(synced.size() - 3, synced.size()).clear();
-      WriteLog log = new WriteLog(folder);
+      WriteLog log = open();
       log.checkTail();
       assertThat(read(log, 0)).as("round %d", round).isEqualTo(synced);
     }
@@ -161,8 +171,9 @@ class WriteLogTest {
     fill(3);
     ByteString frames = ByteString.copyFrom(Files.readAllBytes(locate(1).file()));
     folder = dir.resolve("second");
-    WriteLog.create(folder, WriteLog.newHistory(0));
-    try (WriteLog log = begin()) {
+    create(folder);
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       append(
           log,
           SegmentFile.ALIGNMENT,
@@ -171,7 +182,7 @@ class WriteLogTest {
     }
     eraseSyncMark(locate(1));
     flip(locate(1), 0);
-    WriteLog log = new WriteLog(folder);
+    WriteLog log = open();
     log.checkTail();
     assertThat(log.durableOffset()).isZero();
   }
@@ -179,7 +190,8 @@ class WriteLogTest {
   @ParameterizedTest
   @ValueSource(ints = {49, 50})
   void damageToAnyByteOfAnyFrameIsReportedAndNeverCutOff(int frame) throws IOException {
-    try (WriteLog log = begin(1 << 20)) {
+    try (Running running = begin(1 << 20)) {
+      WriteLog log = running.log();
       for (int i = 0; i < 50; i++) {
         append(log, 1, offset -> put(offset, 10));
       }
@@ -198,8 +210,9 @@ class WriteLogTest {
   void damageInAnOlderSegmentStopsAReaderAfterTheSoundFrames() throws IOException {
     fill(300);
     flip(locate(20), SegmentFile.FRAME_HEADER_BYTES + 5);
-    try (WriteLog log = begin();
-        LogReader reader = log.readAfter(0)) {
+    try (Running running = begin();
+        LogReader reader = running.log().readAfter(0)) {
+      WriteLog log = running.log();
       assertThat(reader.read()).hasSize(19);
       assertThatThrownBy(reader::read).isInstanceOf(LogDamagedException.class);
       assertThat(read(log, 20)).isEqualTo(synced.subList(20, 300));
@@ -210,7 +223,7 @@ class WriteLogTest {
   void aMissingSegmentIsReported() throws IOException {
     fill(300);
     Files.delete(segments().get(1));
-    assertThatThrownBy(() -> new WriteLog(folder)).hasMessageContaining("missing a segment");
+    assertThatThrownBy(() -> open()).hasMessageContaining("missing a segment");
   }
 
   @Test
@@ -218,13 +231,14 @@ class WriteLogTest {
     try (FileChannel file = FileChannel.open(segments().get(0), WRITE)) {
       file.write(ByteBuffer.allocate(4).putInt(0, 2), 4);
     }
-    assertThatThrownBy(() -> new WriteLog(folder)).hasMessageContaining("format 1, not 2");
+    assertThatThrownBy(() -> open()).hasMessageContaining("format 1, not 2");
   }
 
   @Test
   void droppingSegmentsKeepsEveryLaterRecordAtItsOffset() throws IOException {
     fill(300);
-    try (WriteLog log = begin()) {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       log.dropThrough(200, Long.MAX_VALUE);
       assertThat(log.startOffset()).isZero();
       log.dropThrough(200, 0);
@@ -232,7 +246,7 @@ class WriteLogTest {
       assertThatThrownBy(() -> read(log, 0)).isInstanceOf(LogTrimmedException.class);
       assertThat(log.fit(LogMarker.NONE)).isEqualTo(WriteLog.Fit.TOO_OLD);
     }
-    assertThat(read(new WriteLog(folder), 200)).isEqualTo(synced.subList(200, 300));
+    assertThat(read(open(), 200)).isEqualTo(synced.subList(200, 300));
   }
 
   @Test
@@ -240,19 +254,22 @@ class WriteLogTest {
     Path copy = Files.createDirectory(dir.resolve("copy"));
     LogMarker copied;
     LogMarker later;
-    try (WriteLog log = begin()) {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       append(log, 5, offset -> put(offset, 10));
       copied = new LogMarker(log.epochId(), 5);
     }
     for (Path file : MoreFiles.listFiles(folder)) {
       Files.copy(file, copy.resolve(file.getFileName()));
     }
-    try (WriteLog log = begin()) {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       append(log, 5, offset -> put(offset, 10));
       later = new LogMarker(log.epochId(), 10);
     }
     folder = copy;
-    try (WriteLog log = begin()) {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       append(log, 20, offset -> put(offset, 10));
       assertThat(log.fit(copied)).isEqualTo(WriteLog.Fit.FOLLOWS);
       assertThat(log.fit(later)).isEqualTo(WriteLog.Fit.DIVERGED);
@@ -260,23 +277,42 @@ class WriteLogTest {
     }
   }
 
-  private WriteLog begin() throws IOException {
+  private record Running(WriteLog log, LogThreads threads) implements AutoCloseable {
+    @Override
+    public void close() {
+      threads.close();
+      log.close();
+    }
+  }
+
+  private static void create(Path folder) {
+    var random = new SecureRandom();
+    WriteLog.create(Layout.logIn(folder), WriteLog.newHistory(0, random), Lineage.NONE, random);
+  }
+
+  private WriteLog open() throws IOException {
+    return new WriteLog(Layout.logIn(folder));
+  }
+
+  private Running begin() throws IOException {
     return begin(SEGMENT_BYTES);
   }
 
-  private WriteLog begin(long segmentBytes) throws IOException {
-    WriteLog log = new WriteLog(folder);
+  private Running begin(long segmentBytes) throws IOException {
+    WriteLog log = open();
+    var threads = new LogThreads();
     log.begin(
         (changes, through) -> {
           synced.addAll(changes);
           return CompletableFuture.completedFuture(null);
         },
-        segmentBytes);
-    return log;
+        threads.environment(segmentBytes, nanos -> {}));
+    return new Running(log, threads);
   }
 
   private void fill(int frames) throws IOException {
-    try (WriteLog log = begin()) {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
       for (int i = 0; i < frames; i++) {
         append(log, 1, offset -> put(offset, 100));
       }
@@ -330,12 +366,13 @@ class WriteLogTest {
   private record Located(Path file, SegmentFile.Header header) {}
 
   private Located locate(long offset) throws IOException {
+    Disk disk = new FolderDisk(folder);
     for (long sequence = 1; ; sequence++) {
-      try (SegmentFile file = SegmentFile.open(folder, History.read(folder).logId(), sequence)) {
+      try (SegmentFile file = SegmentFile.open(disk, History.read(disk).logId(), sequence)) {
         SegmentFile.Header header = file.header(SegmentFile.FIRST_FRAME);
         for (; header != null; header = file.header(header.end())) {
           if (header.last() >= offset) {
-            return new Located(SegmentFile.path(folder, sequence), header);
+            return new Located(folder.resolve(SegmentFile.name(sequence)), header);
           }
         }
       }

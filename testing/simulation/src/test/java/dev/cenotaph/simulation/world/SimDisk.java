@@ -4,108 +4,232 @@ import com.google.common.primitives.Bytes;
 import dev.cenotaph.core.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
-/** A folder in memory. A crash keeps what was synced, and drops or tears the rest. */
+/**
+ * A folder in memory. A crash keeps what was synced, and drops or tears the rest, be it bytes or
+ * names. A fault strikes the folders inside it too.
+ */
 public final class SimDisk implements Disk {
   /** Ends the process in the middle of a task. */
   static final class PowerCut extends Error {
     private static final long serialVersionUID = 1;
   }
 
+  /** What the folders of one disk share. */
+  private static final class Device {
+    boolean anyOrder;
+    boolean full;
+    int syncsLeft = Integer.MAX_VALUE;
+  }
+
+  private final Device device;
   private final Map<String, SimFile> files = new TreeMap<>();
-  private boolean full;
-  private boolean doomed;
+  private final Map<String, SimDisk> folders = new TreeMap<>();
+  private Map<String, SimFile> syncedNames = Map.of();
+
+  /** A disk on which a crash keeps the start of what was not synced. */
+  public SimDisk() {
+    this(new Device());
+  }
+
+  private SimDisk(Device device) {
+    this.device = device;
+  }
+
+  /** A disk on which a crash may keep any of the sectors that were not synced. */
+  public static SimDisk writingInAnyOrder() {
+    SimDisk disk = new SimDisk();
+    disk.device.anyOrder = true;
+    return disk;
+  }
 
   @Override
   public File open(String name) {
-    return files.computeIfAbsent(name, absent -> new SimFile(new byte[0]));
+    File file = openUnsynced(name);
+    keepNames();
+    return file;
+  }
+
+  @Override
+  public File openExisting(String name) {
+    return files.containsKey(name) ? openUnsynced(name) : null;
+  }
+
+  @Override
+  public File openUnsynced(String name) {
+    return new Handle(files.computeIfAbsent(name, absent -> new SimFile(new byte[0])));
+  }
+
+  @Override
+  public SimDisk folder(String name) {
+    return folders.computeIfAbsent(name, absent -> new SimDisk(device));
+  }
+
+  @Override
+  public List<String> list() {
+    TreeSet<String> names = new TreeSet<>(files.keySet());
+    names.addAll(folders.keySet());
+    return List.copyOf(names);
+  }
+
+  @Override
+  public boolean exists(String name) {
+    return files.containsKey(name) || folders.containsKey(name);
+  }
+
+  @Override
+  public long size(String name) {
+    return files.get(name).bytes().length;
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    if (folders.containsKey(from)) {
+      folders.put(to, folders.remove(from));
+    } else {
+      files.put(to, Objects.requireNonNull(files.remove(from)));
+    }
+    sync();
   }
 
   @Override
   public void delete(String name) {
+    if (files.remove(name) != null) {
+      keepNames();
+    }
+  }
+
+  @Override
+  public void deleteUnsynced(String name) {
     files.remove(name);
   }
 
-  /** While full, an append writes half its bytes and fails. */
+  @Override
+  public void sync() {
+    usePower();
+    keepNames();
+  }
+
+  @Override
+  public void freeAfter(String name, BooleanSupplier replacing) {
+    SimFile old = files.get(name);
+    if (replacing.getAsBoolean()) {
+      old.truncate(old.bytes().length / 2);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "disk";
+  }
+
+  /** While full, a write stores half its bytes and fails. */
   public void setFull(boolean isFull) {
-    full = isFull;
+    device.full = isFull;
   }
 
   /** Whether the power fails during the next sync. */
   public void setDoomed(boolean isDoomed) {
-    doomed = isDoomed;
+    doomAfter(isDoomed ? 0 : Integer.MAX_VALUE);
+  }
+
+  /** The power fails during the sync that follows this many. */
+  public void doomAfter(int syncs) {
+    device.syncsLeft = syncs;
   }
 
   /** The disk as a crash at this moment would leave it. */
   public SimDisk afterCrash(World world) {
-    SimDisk left = new SimDisk();
-    files.forEach((name, file) -> left.files.put(name, left.new SimFile(file.survivor(world))));
-    return left;
+    Device next = new Device();
+    next.anyOrder = device.anyOrder;
+    return afterCrash(world, next);
   }
 
   /** Whether these bytes are somewhere in what has been synced. */
   public boolean holdsDurably(byte[] wanted) {
-    return files.values().stream().anyMatch(file -> Bytes.indexOf(file.synced, wanted) >= 0);
+    return syncedNames.values().stream().anyMatch(file -> Bytes.indexOf(file.synced(), wanted) >= 0)
+        || folders.values().stream().anyMatch(folder -> folder.holdsDurably(wanted));
   }
 
-  private final class SimFile implements File {
-    private byte[] bytes;
-    private byte[] synced;
-
-    SimFile(byte[] content) {
-      bytes = content;
-      synced = content;
+  private SimDisk afterCrash(World world, Device next) {
+    SimDisk left = new SimDisk(next);
+    TreeSet<String> names = new TreeSet<>(files.keySet());
+    names.addAll(syncedNames.keySet());
+    for (String name : names) {
+      SimFile file = files.get(name);
+      if (file != syncedNames.get(name) && world.chance(0.5)) {
+        world.count("fault: unsynced change of a name undone");
+        file = syncedNames.get(name);
+      }
+      if (file != null) {
+        left.files.put(name, file.afterCrash(world, device.anyOrder));
+      }
     }
+    left.keepNames();
+    folders.forEach((name, folder) -> left.folders.put(name, folder.afterCrash(world, next)));
+    return left;
+  }
 
-    byte[] survivor(World world) {
-      int agreed = Arrays.mismatch(bytes, synced);
-      if (agreed < 0) {
-        return synced;
-      }
-      if (world.chance(0.3)) {
-        world.count("fault: unsynced bytes dropped");
-        return synced;
-      }
-      world.count("fault: unsynced bytes torn");
-      byte[] prefix = Arrays.copyOf(bytes, world.random().nextInt(agreed, bytes.length + 1));
-      // The file's length may have reached the disk without its last blocks.
-      return world.chance(0.3) ? Arrays.copyOf(prefix, bytes.length) : prefix;
+  private void keepNames() {
+    syncedNames = new TreeMap<>(files);
+  }
+
+  private void usePower() {
+    if (device.syncsLeft-- <= 0) {
+      throw new PowerCut();
+    }
+  }
+
+  private final class Handle implements File {
+    private final SimFile file;
+
+    Handle(SimFile file) {
+      this.file = file;
     }
 
     @Override
     public long size() {
-      return bytes.length;
+      return file.bytes().length;
     }
 
     @Override
-    public void append(byte[] more) {
-      bytes = Bytes.concat(bytes, full ? Arrays.copyOf(more, more.length / 2) : more);
-      if (full) {
+    public void write(ByteBuffer bytes, long offset) {
+      if (device.full) {
+        file.write(bytes.slice(bytes.position(), bytes.remaining() / 2), (int) offset);
         throw new UncheckedIOException(new IOException("No space left on device"));
       }
+      file.write(bytes, (int) offset);
     }
 
     @Override
     public byte[] read(long offset, int length) {
-      Objects.checkFromIndexSize(offset, length, bytes.length);
-      return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+      Objects.checkFromIndexSize(offset, length, size());
+      return Arrays.copyOfRange(file.bytes(), (int) offset, (int) offset + length);
+    }
+
+    @Override
+    public ByteBuffer readUpTo(long offset, int length) {
+      long from = Math.min(offset, size());
+      return ByteBuffer.wrap(read(from, (int) Math.min(length, size() - from)));
     }
 
     @Override
     public void truncate(long size) {
-      bytes = Arrays.copyOf(bytes, (int) Math.min(size, bytes.length));
+      file.truncate(size);
     }
 
     @Override
     public void sync() {
-      if (doomed) {
-        throw new PowerCut();
-      }
-      synced = bytes;
+      usePower();
+      file.sync();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package dev.cenotaph.store.log;
+package dev.cenotaph.store.data;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -60,11 +60,7 @@ public final class Staging {
   public static Value.InFile seal(Path file, int crc) throws IOException {
     DurableFiles.sync(file);
     Path sealed = file.resolveSibling(file.getFileName() + "." + HexFormat.of().toHexDigits(crc));
-    return new Value.InFile(Files.move(file, sealed), Files.size(sealed));
-  }
-
-  static int crcOf(Value.InFile sealed) {
-    return HexFormat.fromHexDigits(MoreFiles.getFileExtension(sealed.file()));
+    return new Value.InFile(Files.move(file, sealed), Files.size(sealed), crc);
   }
 
   /** Removes a value. Should that fail, the next start removes it. */

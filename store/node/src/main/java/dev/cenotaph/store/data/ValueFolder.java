@@ -1,0 +1,20 @@
+package dev.cenotaph.store.data;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.store.log.ValueStore;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Large values in a folder of the file system. */
+public record ValueFolder(Path folder) implements ValueStore {
+  @Override
+  public void moveIn(Value.InFile staged, String name) throws IOException {
+    DurableFiles.rename(staged.file(), folder.resolve(name));
+  }
+
+  @Override
+  public Value.InFile value(String name, long size) {
+    return new Value.InFile(folder.resolve(name), size);
+  }
+}

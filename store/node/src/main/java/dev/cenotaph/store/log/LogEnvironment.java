@@ -1,0 +1,16 @@
+package dev.cenotaph.store.log;
+
+import dev.cenotaph.core.Loop;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a log needs in order to be written, besides its disk. The log never closes a loop.
+ *
+ * @param writer encodes, writes and syncs frames; a busy log leaves it no time for other tasks
+ * @param preparer creates the next segment
+ * @param random for epoch ids, which must not repeat
+ * @param syncNanos hears, on the writer, how long each frame took to write and sync
+ */
+public record LogEnvironment(
+    Loop writer, Loop preparer, RandomGenerator random, LogSizes sizes, LongConsumer syncNanos) {}

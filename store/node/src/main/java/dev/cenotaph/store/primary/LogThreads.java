@@ -1,0 +1,25 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.store.log.LogEnvironment;
+import dev.cenotaph.store.log.LogSizes;
+import java.security.SecureRandom;
+import java.util.function.LongConsumer;
+
+/** The threads on which one opening of a log is written. */
+public final class LogThreads implements AutoCloseable {
+  private final ThreadLoop writer = new ThreadLoop("log");
+  private final ThreadLoop preparer = new ThreadLoop("log-prepare");
+
+  public LogEnvironment environment(long segmentBytes, LongConsumer syncNanos) {
+    return new LogEnvironment(
+        writer, preparer, new SecureRandom(), LogSizes.withSegmentsOf(segmentBytes), syncNanos);
+  }
+
+  /** Commits the records that are waiting, and stops. */
+  @Override
+  public void close() {
+    writer.close();
+    preparer.close();
+  }
+}
