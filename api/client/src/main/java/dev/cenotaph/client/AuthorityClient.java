@@ -46,11 +46,11 @@ public final class AuthorityClient {
 
   private static final Duration TIME_PER_SUBJECT = Duration.ofNanos(100_000);
 
-  private final Failover nodes;
+  private final NodeGroup nodes;
   private final Completions completions;
   private final Completions settlements;
 
-  AuthorityClient(Failover nodes) {
+  AuthorityClient(NodeGroup nodes) {
     this.nodes = nodes;
     completions = new Completions(nodes, ErasuresGrpc.getAwaitCompleteMethod());
     settlements = new Completions(nodes, ErasuresGrpc.getAwaitSettledMethod());

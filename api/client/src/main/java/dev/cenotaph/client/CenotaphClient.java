@@ -47,7 +47,7 @@ public final class CenotaphClient implements AutoCloseable {
     this.dial = dial;
     this.options = options;
     List<Connection> nodes = cluster.authority().stream().map(this::connect).toList();
-    authority = new AuthorityClient(new Failover("authority node", nodes, options.deadline()));
+    authority = new AuthorityClient(new NodeGroup("authority node", nodes, options.deadline()));
   }
 
   /** Throws {@link IllegalArgumentException} if the cluster has no such store. */

@@ -23,12 +23,12 @@ final class Completions {
   private static final int NEW_WAIT_MS = 500;
   private static final int OLD_WAIT_MS = 100;
 
-  private final Failover authority;
+  private final NodeGroup authority;
   private final MethodDescriptor<AwaitRequest, AwaitReply> method;
   private final Lane newIds = new Lane(MAX_NEW_POLLS, NEW_WAIT_MS);
   private final Lane oldIds = new Lane(1, OLD_WAIT_MS);
 
-  Completions(Failover authority, MethodDescriptor<AwaitRequest, AwaitReply> method) {
+  Completions(NodeGroup authority, MethodDescriptor<AwaitRequest, AwaitReply> method) {
     this.method = method;
     this.authority = authority;
   }

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param agents null unless the node is an external store's and has a standby. Only the agent in
  *     charge answers, and every call that an agent serves is safe to repeat.
  */
-record Shard(Connection first, @Nullable Failover agents, Budget budget, WriteStream writes) {
+record Shard(Connection first, @Nullable NodeGroup agents, Budget budget, WriteStream writes) {
   /** Takes a connection to the node, and one to its standby if it has one. */
   static Shard open(List<Connection> processes, ClientOptions options) {
     Connection first = processes.get(0);
-    Failover agents =
-        processes.size() == 1 ? null : new Failover("agent", processes, options.deadline());
+    NodeGroup agents =
+        processes.size() == 1 ? null : new NodeGroup("agent", processes, options.deadline());
     Budget budget = new Budget(options);
     return new Shard(first, agents, budget, new WriteStream(first, budget, options));
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.Failover;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -19,7 +20,10 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.HttpsURLConnection;
@@ -40,14 +44,13 @@ public final class HttpApi {
   private final ClusterMap cluster;
   private final String token;
   private final @Nullable SSLSocketFactory tls;
-
-  /** The authority node that answered last is asked first, so a dead one costs one wait. */
-  private volatile int preferred;
+  private final Failover failover;
 
   public HttpApi(ClusterFile file, String token) {
     cluster = file.map();
     tls = file.caPem() == null ? null : Trust.only(file.caPem()).getSocketFactory();
     this.token = token;
+    failover = new Failover(cluster.authority().size(), 0);
   }
 
   public JsonNode subject(String subject) throws IOException {
@@ -155,18 +158,16 @@ public final class HttpApi {
 
   /** The authority node that leads the fence log. Each knows only whether it does itself. */
   public String leader() throws IOException {
-    for (NodeSpec node : cluster.authority()) {
-      try {
-        if (json(send(node, "GET", "/v1/cluster", STATUS_TIMEOUT)).hasNonNull("leader")) {
-          return node.name();
-        }
-      } catch (Failure e) {
-        if (e.kind() != Failure.Kind.UNAVAILABLE) {
-          throw e;
-        }
-      }
+    return askEach(node -> Optional.of(node.name()).filter(name -> leads(node)), refusal -> {})
+        .orElseThrow(() -> Failure.unavailable("no authority node leads"));
+  }
+
+  private boolean leads(NodeSpec node) {
+    try {
+      return json(send(node, "GET", "/v1/cluster", STATUS_TIMEOUT)).hasNonNull("leader");
+    } catch (IOException e) {
+      throw unreachable(node, e);
     }
-    throw Failure.unavailable("no authority node leads");
   }
 
   public JsonNode storeStatus(String node) throws IOException {
@@ -213,22 +214,25 @@ public final class HttpApi {
   }
 
   private InputStream askAuthority(Function<NodeSpec, InputStream> call) {
-    List<String> refusals = new ArrayList<>();
-    List<NodeSpec> nodes = cluster.authority();
-    for (int tried = 0, first = preferred; tried < nodes.size(); tried++) {
-      int node = (first + tried) % nodes.size();
-      try {
-        InputStream answer = call.apply(nodes.get(node));
-        preferred = node;
-        return answer;
-      } catch (Failure e) {
-        if (e.kind() != Failure.Kind.UNAVAILABLE) {
-          throw e;
-        }
-        refusals.add(e.getMessage());
-      }
-    }
-    throw Failure.unavailable(String.join("; ", refusals.stream().distinct().toList()));
+    Set<String> refusals = new LinkedHashSet<>();
+    return askEach(call.andThen(Optional::of), refusals::add)
+        .orElseThrow(() -> Failure.unavailable(String.join("; ", refusals)));
+  }
+
+  /** Asks the authority nodes in turn for an answer, passing over those that are unavailable. */
+  private <T> Optional<T> askEach(Function<NodeSpec, Optional<T>> call, Consumer<String> refusals) {
+    return failover.askInTurn(
+        member -> {
+          try {
+            return call.apply(cluster.authority().get(member));
+          } catch (Failure e) {
+            if (e.kind() != Failure.Kind.UNAVAILABLE) {
+              throw e;
+            }
+            refusals.accept(e.getMessage());
+            return Optional.empty();
+          }
+        });
   }
 
   private InputStream send(NodeSpec node, String method, String path, Duration timeout) {
@@ -261,9 +265,13 @@ public final class HttpApi {
       throw Failure.ofHttp(
           call.getResponseCode(), json(call.getErrorStream()).path("detail").asText());
     } catch (IOException e) {
-      throw new Failure(
-          Failure.Kind.UNAVAILABLE, node.name() + " is unreachable: " + e.getMessage());
+      throw unreachable(node, e);
     }
+  }
+
+  private static Failure unreachable(NodeSpec node, IOException cause) {
+    return new Failure(
+        Failure.Kind.UNAVAILABLE, node.name() + " is unreachable: " + cause.getMessage());
   }
 
   private static JsonNode json(InputStream body) throws IOException {

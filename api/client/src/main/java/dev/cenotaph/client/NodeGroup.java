@@ -1,0 +1,121 @@
+package dev.cenotaph.client;
+
+import static dev.cenotaph.client.Connection.RECONNECT_GAP;
+
+import dev.cenotaph.protocol.Failover;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a call on whichever authority node, or agent, will answer it. A node that fails is passed
+ * over, and one that is silent, as a paused one is, has the next asked as well. The node that
+ * answers is the first asked next time. So a call may be made more than once, and must be safe to
+ * repeat late.
+ */
+final class NodeGroup implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMillis(200);
+
+  private final String kind;
+  private final List<Connection> nodes;
+  private final Duration deadline;
+  private final Failover failover;
+
+  /** {@code kind} says what the nodes are, for an error message. */
+  NodeGroup(String kind, List<Connection> nodes, Duration deadline) {
+    this.kind = kind;
+    this.nodes = nodes;
+    this.deadline = deadline;
+    failover = new Failover(nodes.size(), 0);
+  }
+
+  /** Makes a call that a healthy node should answer within {@code expected}. */
+  <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request, Duration expected) {
+    var policy =
+        new Failover.Policy(
+            PATIENCE.plus(expected),
+            Duration.ZERO,
+            RECONNECT_GAP,
+            /* maxDoublings= */ 0,
+            /* repeatsToSilent= */ false);
+    Call<Q, R> call = new Call<>(method, request, expected);
+    failover.call(policy, this::schedule, () -> !call.answer.isDone(), call::send);
+    return call.answer;
+  }
+
+  Connection answeredLast() {
+    return nodes.get(failover.preferred());
+  }
+
+  /** Streams from the node that answered last. A stream that breaks is not resumed. */
+  <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Connection.Sink<R> sink)
+      throws IOException, InterruptedException {
+    answeredLast().stream(method, request, deadline, sink);
+  }
+
+  /** Runs a step that must not block, even if the client has closed by then. */
+  Future<?> after(Duration delay, Runnable step) {
+    return answeredLast().after(delay, step);
+  }
+
+  boolean closed() {
+    return nodes.get(0).closed();
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(Connection::close);
+  }
+
+  private Runnable schedule(Duration delay, Runnable step) {
+    Future<?> timer = after(delay, step);
+    return () -> timer.cancel(false);
+  }
+
+  private RuntimeException unanswered(Throwable last) {
+    String cause = Status.fromThrowable(last).getDescription();
+    return Status.UNAVAILABLE
+        .withDescription("No " + kind + " answered; asking again is safe. Last, " + cause)
+        .asRuntimeException();
+  }
+
+  private final class Call<Q, R> {
+    private final CompletableFuture<R> answer = new CompletableFuture<>();
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final long endNanos;
+
+    Call(MethodDescriptor<Q, R> method, Q request, Duration expected) {
+      this.method = method;
+      this.request = request;
+      endNanos = System.nanoTime() + deadline.plus(expected).toNanos();
+    }
+
+    void send(Failover.Attempt attempt) {
+      nodes
+          .get(attempt.member())
+          .unary(method, request, Duration.ofNanos(endNanos - System.nanoTime()))
+          .whenComplete((reply, failure) -> ended(attempt, reply, failure));
+    }
+
+    private void ended(Failover.Attempt attempt, R reply, @Nullable Throwable failure) {
+      if (failure == null) {
+        attempt.answered();
+        answer.complete(reply);
+      } else if (!Futures.transientFailure(failure)) {
+        attempt.answered();
+        answer.completeExceptionally(failure);
+      } else if (closed() || endNanos - System.nanoTime() <= RECONNECT_GAP.toNanos()) {
+        attempt.giveUp();
+        answer.completeExceptionally(unanswered(failure));
+      } else {
+        attempt.failed();
+      }
+    }
+  }
+}
