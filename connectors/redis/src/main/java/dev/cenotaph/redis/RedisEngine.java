@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** The server judges and stores a write in one step, so a sweep has no writers to wait for. */
-final class RedisEngine implements MirroredEngine, RemoteEngine {
+public final class RedisEngine implements MirroredEngine, RemoteEngine {
   private final Server server;
   private final Sweeper sweeper;
   private volatile Positions progress = Positions.NONE;
