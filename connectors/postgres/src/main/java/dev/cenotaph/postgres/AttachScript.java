@@ -148,7 +148,7 @@ final class AttachScript {
   private void requireSameTables(Schema schema) throws SQLException {
     for (Schema.Entry was : earlier) {
       checkArgument(
-          RuleChoice.isGone(was)
+          was.isGone()
               || schema.tables.stream().anyMatch(table -> table.oid == was.oid())
               || sql.holds(IS_A_PART, was.oid()),
           "%s is attached, so it must stay listed",

@@ -72,9 +72,7 @@ final class Claims {
       return "(SELECT false FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s) IS NULL"
           .formatted(alias(), link.subject(row));
     }
-    return """
-        coalesce((SELECT NOT %1$s.erased AND %1$s.generation = %3$s
-          FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s), %3$s = 1)"""
+    return "coalesce((SELECT %1$s.live FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s), '1') = %3$s"
         .formatted(alias(), link.subject(row), generation(link, row));
   }
 

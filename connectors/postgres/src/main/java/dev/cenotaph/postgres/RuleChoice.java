@@ -90,14 +90,9 @@ final class RuleChoice {
         .or(
             () ->
                 earlier.stream()
-                    .filter(entry -> isGone(entry) && entry.rule().listed().name().equals(name))
+                    .filter(entry -> entry.isGone() && entry.rule().listed().name().equals(name))
                     .findFirst())
         .orElse(null);
-  }
-
-  /** The server prints the oid of a table that no longer exists. */
-  static boolean isGone(Schema.Entry entry) {
-    return entry.name().equals(Long.toString(entry.oid()));
   }
 
   private boolean mayAddColumns(PostgresConfig.Listed table) throws SQLException {

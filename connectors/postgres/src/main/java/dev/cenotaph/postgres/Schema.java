@@ -21,7 +21,12 @@ final class Schema {
       "SELECT id, relation::oid::bigint, relation::text, rule::text FROM cenotaph.attached ORDER BY id";
 
   /** A table and its rule. The name is the table's present one, and the rule has its listed one. */
-  record Entry(int id, long oid, String name, Rule rule) {}
+  record Entry(int id, long oid, String name, Rule rule) {
+    /** The server prints the oid of a table that no longer exists. */
+    boolean isGone() {
+      return name.equals(Long.toString(oid));
+    }
+  }
 
   /** Each comes after those that it has its owners through. */
   final List<PersonalTable> tables = new ArrayList<>();
@@ -76,10 +81,15 @@ final class Schema {
 
   /** Read anew for each use, because the team may attach again or change a table at any time. */
   static Schema read(Sql sql) throws SQLException {
+    List<Entry> entries = entries(sql);
     try {
-      return new Schema(sql, entries(sql));
+      for (Entry entry : entries) {
+        checkArgument(!entry.isGone(), "%s was dropped or restored", entry.rule.listed().name());
+      }
+      return new Schema(sql, entries);
     } catch (IllegalArgumentException e) {
-      throw new SQLException("The fence is broken: " + e.getMessage() + "; attach again", e);
+      // With that cause, a caller would take it for a fault in its own request.
+      throw new SQLException("The fence is broken: " + e.getMessage() + "; attach again");
     }
   }
 

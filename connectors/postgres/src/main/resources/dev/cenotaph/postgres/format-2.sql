@@ -4,7 +4,11 @@ ALTER TABLE cenotaph.state
   ADD last_table_id integer NOT NULL DEFAULT 0,
   ADD repaired_at_ms bigint NOT NULL DEFAULT 0;
 UPDATE cenotaph.state SET format = 2;
-ALTER TABLE cenotaph.fence ADD erased_at timestamptz DEFAULT now();
+ALTER TABLE cenotaph.fence
+  ADD erased_at timestamptz DEFAULT now(),
+  -- The generation that a row must have to show. No row has the one of a tombstone.
+  ADD live bigint GENERATED ALWAYS AS (
+    CASE generation % 2 WHEN 1 THEN generation ELSE -9223372036854775807 END) STORED;
 ALTER TABLE cenotaph.backup ADD recorded boolean NOT NULL DEFAULT false;
 CREATE TABLE cenotaph.deleted_backup (id text PRIMARY KEY, at timestamptz NOT NULL);
 CREATE UNLOGGED SEQUENCE cenotaph.heartbeat;

@@ -42,8 +42,10 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.unseen() RETURNS jsonb STABLE LANGUAGE plpgsql
 SECURITY DEFINER AS $$
 BEGIN
-  RETURN CASE WHEN cenotaph.leased() AND cenotaph.sees_all() THEN '{}'::pg_catalog.jsonb
-    ELSE cenotaph_private.fenced_since_snapshot() END;
+  IF cenotaph.leased() AND cenotaph.sees_all() THEN
+    RETURN '{}'::pg_catalog.jsonb;
+  END IF;
+  RETURN cenotaph_private.fenced_since_snapshot();
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph_private.fenced_since_snapshot() RETURNS jsonb STABLE

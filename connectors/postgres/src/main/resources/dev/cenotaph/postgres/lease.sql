@@ -33,7 +33,7 @@ RETURN (current_setting('cenotaph.sweeping', true) = 'on'
 -- Whether the caller's snapshot shows every installed fence.
 CREATE OR REPLACE FUNCTION cenotaph.sees_all() RETURNS boolean
 RETURN pg_visible_in_snapshot(
-  pg_sequence_last_value('cenotaph.installed_by')::text::xid8, pg_current_snapshot());
+  xid8in(int8out(pg_sequence_last_value('cenotaph.installed_by'))), pg_current_snapshot());
 
 -- Called after fences have been committed. The lock keeps a late call from setting an older value.
 CREATE OR REPLACE FUNCTION cenotaph.publish() RETURNS void LANGUAGE plpgsql AS $$
