@@ -13,6 +13,9 @@ final class FenceScript {
   /** Stands for the table or partition in the scripts that are kept for later partitions. */
   private static final String MEMBER = "\0";
 
+  /** More go into a function, or every query would plan them all, and many would be compiled. */
+  private static final int MOST_JOINS_IN_A_POLICY = 2;
+
   private final Schema schema;
   private final PersonalTable table;
   private final boolean writtenByTriggers;
@@ -136,7 +139,9 @@ final class FenceScript {
           ELSE %s -> 'live' IS DISTINCT FROM 'false' OR %s END)
         WITH CHECK (true)"""
             .formatted(
-                claims.anyLive(table.links, MEMBER),
+                table.joins() <= MOST_JOINS_IN_A_POLICY
+                    ? claims.anyLive(table.links, MEMBER)
+                    : TableFunctions.plainlyShows(table, MEMBER),
                 Quote.any(table.links, link -> link.present(MEMBER)),
                 Claims.UNSEEN,
                 TableFunctions.bestClaim(table, MEMBER),

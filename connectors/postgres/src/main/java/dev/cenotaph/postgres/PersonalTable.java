@@ -51,6 +51,11 @@ final class PersonalTable {
     return links.stream().filter(Link.Via.class::isInstance).map(Link.Via.class::cast).toList();
   }
 
+  /** How many joins it takes to find all of a row's owners. */
+  int joins() {
+    return viaLinks().stream().mapToInt(link -> 1 + link.target().joins()).sum();
+  }
+
   List<Link> linksOtherThan(Link link) {
     return links.stream().filter(other -> other.number() != link.number()).toList();
   }

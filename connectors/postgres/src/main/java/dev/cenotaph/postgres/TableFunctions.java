@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 
 /** The functions that one table's policy and triggers call. */
 final class TableFunctions {
-  private static final String AS_OWNER = "SECURITY DEFINER SET search_path = pg_catalog, pg_temp";
+  private static final String AS_OWNER =
+      "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off";
 
   private final Schema schema;
   private final PersonalTable table;
@@ -26,6 +27,12 @@ final class TableFunctions {
         .formatted(table.object("owner"), Quote.list(table.judgedColumns(), c -> c.in(row)));
   }
 
+  /** A call that says whether a row has a live claim, and may miss one. */
+  static String plainlyShows(PersonalTable table, String row) {
+    return "%s(%s)"
+        .formatted(table.object("shows"), Quote.list(table.judgedColumns(), c -> c.in(row)));
+  }
+
   /** That an update fills in a column which anonymizing sets to null. */
   static String refilled(PersonalTable table) {
     return Quote.any(
@@ -34,7 +41,7 @@ final class TableFunctions {
   }
 
   String sql() {
-    StringBuilder sql = new StringBuilder(owner());
+    StringBuilder sql = new StringBuilder(owner() + (table.joins() > 0 ? shows() : ""));
     table.viaLinks().forEach(link -> sql.append(askOwner(link)));
     table.directLinks().stream()
         .filter(link -> link.type().caseBlind())
@@ -83,6 +90,17 @@ final class TableFunctions {
                 judged.size() + 2,
                 fields((i, column) -> "$" + (i + 2) + " AS " + column.sql()),
                 all));
+  }
+
+  private String shows() {
+    return function(
+        "%s(%s) RETURNS boolean"
+            .formatted(table.object("shows"), Quote.list(judged, TableFunctions::parameterType)),
+        "STABLE " + AS_OWNER,
+        "BEGIN\n  RETURN (SELECT %s FROM (SELECT %s) t);\nEND"
+            .formatted(
+                Claims.forPolicy().anyLive(table.links, "t"),
+                fields((i, column) -> "$" + (i + 1) + " AS " + column.sql())));
   }
 
   /** Plain "character" would mean one character in a cast. */
