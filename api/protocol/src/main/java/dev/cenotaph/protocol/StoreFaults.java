@@ -22,6 +22,16 @@ public final class StoreFaults {
     return one.getKind() == other.getKind() && one.getName().equals(other.getName());
   }
 
+  /**
+   * Those that stop sweeps, confirmations and exports. A row whose owner cannot be named only
+   * raises an alert: any app can write one, and it casts no doubt on another subject's count.
+   */
+  public static List<StoreFault> stopping(List<StoreFault> faults) {
+    return faults.stream()
+        .filter(fault -> fault.getKind() != StoreFault.Kind.UNNAMEABLE_OWNER)
+        .toList();
+  }
+
   /** Names the first few. */
   public static String sentence(List<StoreFault> faults) {
     String named =

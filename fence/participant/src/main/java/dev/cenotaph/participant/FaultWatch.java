@@ -90,23 +90,22 @@ final class FaultWatch {
   private void judge(Survey survey) {
     failing = false;
     List<StoreFault> faults = bounded(survey.getFaultsList());
-    saga.halt(!faults.isEmpty());
+    boolean sound = StoreFaults.stopping(survey.getFaultsList()).isEmpty();
+    saga.halt(!sound);
     boolean mayHoldRows = faults.stream().anyMatch(StoreFault::getMayHoldErasedRows);
     boolean withdrawAll = saga.noteRepair(survey.getRepairedAtMs()) || (mayHoldRows && !withdrawn);
     withdrawn = mayHoldRows;
     // Nothing is swept under a fault, so a quarantine would shut out every subject until it is
     // mended. It can end without the sweeps only if the fence hides their rows.
     Positions excused =
-        faults.isEmpty() || survey.getFaultsList().stream().anyMatch(FaultWatch::breaksFence)
+        sound || survey.getFaultsList().stream().anyMatch(FaultWatch::breaksFence)
             ? Positions.NONE
             : saga.quarantine();
     // A restored store's confirmations must not stand while it waits, whatever the fault.
     Positions doubted =
         withdrawAll
             ? saga.everTaken()
-            : faults.isEmpty()
-                ? Positions.NONE
-                : saga.quarantine().intersect(post.receipts().confirmed());
+            : sound ? Positions.NONE : saga.quarantine().intersect(post.receipts().confirmed());
     if (faults.equals(reported) && !withdrawAll && doubted.isEmpty()) {
       surveyed = true;
       saga.excuse(excused);
@@ -137,7 +136,7 @@ final class FaultWatch {
   }
 
   private void sweepWhatIsDue(Survey survey) {
-    if (survey.getFaultsCount() > 0) {
+    if (!StoreFaults.stopping(survey.getFaultsList()).isEmpty()) {
       busy = false;
       return;
     }

@@ -2,7 +2,9 @@ package dev.cenotaph.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.util.List;
@@ -54,10 +56,11 @@ final class Surveyor {
       return last;
     }
     Survey survey = inspector.survey();
-    if (survey.getFaultsCount() > 0) {
+    List<StoreFault> faults = StoreFaults.stopping(survey.getFaultsList());
+    if (!faults.isEmpty()) {
       unreported.set(survey);
       last = survey;
-      throw new StoreFaultException(survey.getFaultsList());
+      throw new StoreFaultException(faults);
     }
     return survey;
   }
@@ -84,9 +87,9 @@ final class Surveyor {
   }
 
   private void requireNoKnownFault() throws StoreFaultException {
-    Survey known = last;
-    if (known.getFaultsCount() > 0) {
-      throw new StoreFaultException(known.getFaultsList());
+    List<StoreFault> known = StoreFaults.stopping(last.getFaultsList());
+    if (!known.isEmpty()) {
+      throw new StoreFaultException(known);
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.Row;
@@ -65,7 +66,7 @@ final class GatedReads implements Closeable {
           RowPage page =
               now.store()
                   .list(subject, cursors.open(cursor), limit == 0 ? Limits.PAGE_ROWS : limit);
-          List<StoreFault> faults = faults(now.store());
+          List<StoreFault> faults = StoreFaults.stopping(faults(now.store()));
           if (!faults.isEmpty()) {
             // The export would lack rows, or could hold erased ones.
             throw new StoreFaultException(faults);

@@ -39,7 +39,8 @@ record Remainders(Completion completion) {
         progress.setCountExact(false).setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), left));
         erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), left));
       }
-      List<StoreFault> faults = completion.nodes().get(duty.node()).kept().record().getFaultsList();
+      List<StoreFault> faults =
+          StoreFaults.stopping(completion.nodes().get(duty.node()).kept().record().getFaultsList());
       if (duty.pending() && !faults.isEmpty()) {
         progress.setLastError(StoreFaults.sentence(faults)).clearRetryAtMs();
       }

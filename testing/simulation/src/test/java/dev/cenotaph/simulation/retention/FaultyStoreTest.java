@@ -34,6 +34,18 @@ class FaultyStoreTest extends Scenario {
   }
 
   @Test
+  void rowsWhoseOwnerCannotBeNamedRaiseAnAlertAndStopNoErasure() {
+    books.add("ann", 1, 0);
+    bank.addFault(Kind.UNNAMEABLE_OWNER, false);
+    pass(3);
+    long id = bank.erase("ann");
+    pass(10);
+
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+    assertThat(alerts()).extracting(alert -> alert.getFault().getName()).containsExactly("notes");
+  }
+
+  @Test
   void aFaultThatMayHoldRowsMakesCompleteErasuresPartialUntilTheyAreSweptAgain() {
     long id = bank.erase("ann");
     pass(10);
