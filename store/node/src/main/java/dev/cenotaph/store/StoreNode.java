@@ -12,18 +12,18 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.data.Backups;
-import dev.cenotaph.store.data.Duty;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Parts;
-import dev.cenotaph.store.data.Replayer;
 import dev.cenotaph.store.data.Scrubber;
 import dev.cenotaph.store.data.StagedUpload;
 import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.primary.Primary;
 import dev.cenotaph.store.replica.Replica;
+import dev.cenotaph.store.replication.Replayer;
 import io.grpc.BindableService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -48,7 +48,7 @@ public final class StoreNode implements Store, Closeable {
   private final Parts parts;
   private final StoreSpec spec;
   private final Scrubber scrubber;
-  private final Duty duty;
+  private final NodeRole role;
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
 
   /** Opens the node's folders, which the caller has locked, and starts catching up. */
@@ -71,14 +71,14 @@ public final class StoreNode implements Store, Closeable {
     spec = parts.identity().store();
     scrubber = new Scrubber(parts);
     parts.data().tidy();
-    duty = spec.primary() == null ? new Primary(parts) : new Replica(parts);
+    role = spec.primary() == null ? new Primary(parts) : new Replica(parts);
     upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
     upkeep.schedule(UPKEEP_INTERVAL, this::watch);
   }
 
   /** What other nodes call on this one. */
   public List<BindableService> services() {
-    return duty.services();
+    return role.services();
   }
 
   @Override
@@ -89,7 +89,7 @@ public final class StoreNode implements Store, Closeable {
   @Override
   public void write(List<Write> writes, Outcomes outcomes) {
     if (!writes.isEmpty()) {
-      duty.write(writes, outcomes);
+      role.write(writes, outcomes);
     }
   }
 
@@ -104,8 +104,8 @@ public final class StoreNode implements Store, Closeable {
 
   @Override
   public <T> CompletableFuture<T> read(Query<T> query) {
-    String loss = duty.loss();
-    return loss == null ? duty.session().read(query) : out(loss);
+    String loss = role.loss();
+    return loss == null ? role.incarnation().read(query) : out(loss);
   }
 
   @Override
@@ -120,13 +120,13 @@ public final class StoreNode implements Store, Closeable {
     if (spec.kind() != StoreKind.QUEUE || spec.primary() != null) {
       return noQueue();
     }
-    String loss = duty.loss();
-    return loss == null ? duty.session().take(max, visibility, wait, hasRoom) : out(loss);
+    String loss = role.loss();
+    return loss == null ? role.incarnation().take(max, visibility, wait, hasRoom) : out(loss);
   }
 
   @Override
   public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
-    return spec.kind() == StoreKind.QUEUE ? duty.ack(jobIds) : noQueue();
+    return spec.kind() == StoreKind.QUEUE ? role.ack(jobIds) : noQueue();
   }
 
   private <T> CompletableFuture<T> noQueue() {
@@ -152,36 +152,36 @@ public final class StoreNode implements Store, Closeable {
     synchronized (this) {
       nextBackup = null;
     }
-    return Io.call(duty.session()::backup).info();
+    return Io.call(role.incarnation()::backup).info();
   }
 
   @Override
   public CompletableFuture<List<BackupInfo>> scrub() {
-    return duty.session().fencing().tombstones().thenCompose(scrubber::scrub);
+    return role.incarnation().fencing().tombstones().thenCompose(scrubber::scrub);
   }
 
   @Override
   public CompletableFuture<RepairReport> acceptLoss(RepairOptions options) {
-    return CompletableFuture.supplyAsync(() -> Io.call(() -> duty.acceptLoss(options)), upkeep);
+    return CompletableFuture.supplyAsync(() -> Io.call(() -> role.acceptLoss(options)), upkeep);
   }
 
   @Override
   public StoreStatus status() {
-    return duty.status();
+    return role.status();
   }
 
   private void watch() {
-    if (duty.session().fencing().condition() == Condition.SUPERSEDED) {
+    if (role.incarnation().fencing().condition() == Condition.SUPERSEDED) {
       throw new IllegalStateException("Another process has started as " + parts.config().name());
     }
-    duty.session().checkpointIfDue();
+    role.incarnation().checkpointIfDue();
     upkeep.schedule(UPKEEP_INTERVAL, this::watch);
   }
 
   private void maintain() {
     try {
       parts.backups().prune();
-      duty.maintain();
+      role.maintain();
       upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
     } catch (IOException | UncheckedIOException e) {
       LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
@@ -194,6 +194,6 @@ public final class StoreNode implements Store, Closeable {
   public void close() throws IOException {
     scrubber.close();
     upkeep.close();
-    duty.close();
+    role.close();
   }
 }

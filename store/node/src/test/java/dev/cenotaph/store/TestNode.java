@@ -67,7 +67,7 @@ final class TestNode implements AutoCloseable {
   private final AtomicInteger primaryPort;
   private StoreNode node;
   private Server server;
-  private volatile LiveParticipant.Store session;
+  private volatile LiveParticipant.Store openStore;
   private volatile ScriptedFencing fencing;
 
   /** A primary named "main". */
@@ -149,7 +149,7 @@ final class TestNode implements AutoCloseable {
   }
 
   Custody custody() {
-    return session.custody();
+    return openStore.custody();
   }
 
   void purge(Throttle throttle) throws Exception {
@@ -158,7 +158,7 @@ final class TestNode implements AutoCloseable {
   }
 
   void purgeSwept(Throttle throttle) throws IOException {
-    custody().purger().purge(session.engine().progress(), fencing.tombstones().join(), throttle);
+    custody().purger().purge(openStore.engine().progress(), fencing.tombstones().join(), throttle);
   }
 
   /** Sweeps the erased subjects as the saga would. */
@@ -170,10 +170,10 @@ final class TestNode implements AutoCloseable {
     node.count("anyone").get(60, SECONDS);
     Io.Action sweep =
         () -> {
-          session.engine().sweep(targets, Integer.MAX_VALUE);
-          session.engine().commit(erasures);
+          openStore.engine().sweep(targets, Integer.MAX_VALUE);
+          openStore.engine().commit(erasures);
         };
-    CompletableFuture.runAsync(() -> Io.run(sweep), session.engineLoop()).get(60, SECONDS);
+    CompletableFuture.runAsync(() -> Io.run(sweep), openStore.engineLoop()).get(60, SECONDS);
   }
 
   void start(Tuning tuning) throws IOException {
@@ -182,7 +182,7 @@ final class TestNode implements AutoCloseable {
             config(),
             tuning,
             opened -> {
-              session = opened;
+              openStore = opened;
               fencing = new ScriptedFencing(erased, record);
               return fencing;
             },

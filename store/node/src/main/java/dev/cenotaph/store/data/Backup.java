@@ -9,6 +9,7 @@ import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.BackupInfo;
+import dev.cenotaph.store.replication.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +60,10 @@ public record Backup(
 
   Positions purged() {
     return entry.purged();
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(folder.toString(), marker, bytes);
   }
 
   public BackupInfo info() {

@@ -3,15 +3,15 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.LiveParticipant;
-import dev.cenotaph.participant.LogMarks;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.replication.LogRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a store needs of its participant. */
-public interface Fencing extends AutoCloseable {
+public interface Fencing extends LogRegistry, AutoCloseable {
   /** Starts a new incarnation around an engine. */
   interface Starter {
     Fencing start(LiveParticipant.Store store);
@@ -24,20 +24,11 @@ public interface Fencing extends AutoCloseable {
   /** If the condition is {@link Condition#MISCONFIGURED}, what is wrong. */
   @Nullable String misconfiguration();
 
-  /** See {@link LogMarks#atStart}. */
-  CompletableFuture<Optional<LogMark>> recordedLog();
-
-  /** See {@link LogMarks#record}. */
-  CompletableFuture<Void> recordLog(LogMark mark);
-
   /** Whether it has been without the authority for so long that it can only refuse. */
   boolean cutOff();
 
   /** Completes once they include every erasure acknowledged before the call. */
   CompletableFuture<Tombstones> tombstones();
-
-  /** Counts the node's starts as the authority saw them; 0 until it has answered. */
-  long incarnation();
 
   /** Lets the node serve. Until then only replays pass the gate. */
   void open();

@@ -9,17 +9,17 @@ import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
 
-/** Purges one session's engine, and the files that feed it. */
+/** Purges one incarnation's engine, and the files that feed it. */
 final class IncarnationPurger implements Purger {
-  private final StoreIncarnation session;
+  private final StoreIncarnation incarnation;
   private final JournaledEngine engine;
   private final Trail trail;
   private final PurgeMark mark;
   private volatile boolean stopped;
 
   IncarnationPurger(
-      StoreIncarnation session, JournaledEngine engine, Trail trail, DataFolder data) {
-    this.session = session;
+      StoreIncarnation incarnation, JournaledEngine engine, Trail trail, DataFolder data) {
+    this.incarnation = incarnation;
     this.engine = engine;
     this.trail = trail;
     mark = new PurgeMark(data.current());
@@ -30,12 +30,12 @@ final class IncarnationPurger implements Purger {
       throws IOException {
     Throttle throttle = pace.after(this::checkRunning);
     checkRunning();
-    if (!session.opened()) {
+    if (!incarnation.opened()) {
       throw new IOException("The node's data has not caught up, so it cannot purge");
     }
     // After this, no crash needs a swept row's record again, or brings its bytes back.
-    session.checkpoint();
-    trail.purge(session.checkpointOffset(), swept, tombstones, throttle);
+    incarnation.checkpoint();
+    trail.purge(incarnation.checkpointOffset(), swept, tombstones, throttle);
     engine.purge(swept, tombstones, throttle);
   }
 

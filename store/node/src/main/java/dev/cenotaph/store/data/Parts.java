@@ -5,6 +5,7 @@ import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.store.replication.Replayer;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 

@@ -18,6 +18,9 @@ import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.log.JobIds;
+import dev.cenotaph.store.replication.Applier;
+import dev.cenotaph.store.replication.OpenData;
+import dev.cenotaph.store.replication.Replayer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,9 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One opening of the data folder: its engine, and the incarnation that answers for it. Replacing
- * the data takes a new session, because the authority must hear that its progress was rewound.
+ * the data takes a new incarnation, because the authority must hear that its progress was rewound.
  */
-public final class StoreIncarnation implements Closeable {
+public final class StoreIncarnation implements OpenData, Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
   private static final int READERS = Math.min(8, 2 * Runtime.getRuntime().availableProcessors());
 
@@ -74,7 +77,9 @@ public final class StoreIncarnation implements Closeable {
         rows instanceof JobQueue queue
             ? new JobDispatch(queue, engineLoop, work -> gated(work, engineLoop))
             : null;
-    applier = new Applier(rows, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
+    applier =
+        new Applier(
+            rows::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = parts.layout();
     purger = new IncarnationPurger(this, engine, trail, parts.data());
     var custody = new Custody(engine.rawScan(), purger, parts.backups());
@@ -100,16 +105,18 @@ public final class StoreIncarnation implements Closeable {
     return applier;
   }
 
+  @Override
   public Replayer replayer() {
     return replayer;
   }
 
-  /** Says that the data has caught up, so that the node may serve. */
+  @Override
   public void open() {
     opened = true;
     fencing.open();
   }
 
+  @Override
   public boolean opened() {
     return opened;
   }
@@ -165,6 +172,7 @@ public final class StoreIncarnation implements Closeable {
             GateClosedException.Kind.QUARANTINED, "The node is closing its data"));
   }
 
+  @Override
   public long epochId() {
     return epochId;
   }
@@ -181,7 +189,7 @@ public final class StoreIncarnation implements Closeable {
     }
   }
 
-  /** Records, before any of its records is applied, that the data now follows this epoch. */
+  @Override
   public synchronized void follow(long nextEpochId) {
     if (nextEpochId != epochId) {
       epochId = nextEpochId;
@@ -189,10 +197,7 @@ public final class StoreIncarnation implements Closeable {
     }
   }
 
-  /**
-   * The same, for an epoch that begins where the followed one ends. The last checkpoint lies in its
-   * history too, so the node need not flush all that it has just replayed before it serves.
-   */
+  @Override
   public synchronized void followOn(long nextEpochId) {
     try {
       engine.relabel(nextEpochId);
@@ -202,7 +207,7 @@ public final class StoreIncarnation implements Closeable {
     }
   }
 
-  /** How far the data would reach after a crash. */
+  @Override
   public long checkpointOffset() {
     return engine.marker().offset();
   }
@@ -224,6 +229,7 @@ public final class StoreIncarnation implements Closeable {
     }
   }
 
+  @Override
   public synchronized void checkpoint() {
     try {
       engine.checkpoint(applied());

@@ -5,7 +5,7 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 
-/** The files through which writes reach a session's engine, and which a purge must cover too. */
+/** The files through which writes reach an engine, and which a purge must cover too. */
 public interface Trail {
   /**
    * Purges the records up to an offset that the engine has applied.

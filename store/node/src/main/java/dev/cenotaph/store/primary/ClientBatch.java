@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** A client's writes on their way through the gate and into the log. */
-record ClientBatch(List<Write> writes, Answers answers, WriteLog log) implements Writes<Write> {
+public record ClientBatch(List<Write> writes, Answers answers, WriteLog log)
+    implements Writes<Write> {
   /** A staged value is charged too, which bounds how many of them can wait. */
   @Override
   public long bytes() {

@@ -6,7 +6,6 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A response stream for a thread that blocks while the receiver has no room. */
 final class Outbound<T> {
-
   private final ServerCallStreamObserver<T> stream;
 
   Outbound(ServerCallStreamObserver<T> stream) {
@@ -15,7 +14,7 @@ final class Outbound<T> {
 
   /** Starts the thread that sends. To be called before the call's handler returns. */
   void start(Runnable sending) {
-    Thread sender = new Thread(sending, "replica-feed");
+    Thread sender = new Thread(sending, "replica-seed");
     sender.setDaemon(true);
     stream.setOnReadyHandler(() -> LockSupport.unpark(sender));
     stream.setOnCancelHandler(() -> LockSupport.unpark(sender));

@@ -11,10 +11,13 @@ import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
-import dev.cenotaph.store.data.Duty;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.Retention;
+import dev.cenotaph.store.replication.Snapshot;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.List;
@@ -22,34 +25,34 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The duties of a node that takes clients' writes. */
-public final class Primary implements Duty {
+/** A node that takes clients' writes. */
+public final class Primary implements NodeRole {
   private final Parts parts;
   private final WriteChecks checks;
   private final Acks acks = new Acks();
   private final Survivors survivors = new Survivors();
-  private volatile PrimaryIncarnation term;
+  private volatile PrimaryIncarnation current;
 
   public Primary(Parts parts) throws IOException {
     this.parts = parts;
     checks = new WriteChecks(parts.identity());
-    term = new PrimaryIncarnation(parts);
+    current = new PrimaryIncarnation(parts);
   }
 
   @Override
-  public StoreIncarnation session() {
-    return term.session();
+  public StoreIncarnation incarnation() {
+    return current.store();
   }
 
   @Override
   public @Nullable String loss() {
-    return term.loss();
+    return current.log().loss();
   }
 
   @Override
   public void write(List<Write> writes, Outcomes outcomes) {
-    PrimaryIncarnation now = term;
-    WriteLog log = now.soundLog();
+    PrimaryIncarnation now = current;
+    WriteLog log = now.log().sound();
     Answers answers = new Answers(outcomes);
     List<Write> sound = checks.sound(writes, answers);
     if (sound.isEmpty()) {
@@ -58,32 +61,32 @@ public final class Primary implements Duty {
     if (log == null) {
       answers.turnAway(sound, TurnedAway.Cause.OVERLOADED, whyOut(now));
     } else {
-      now.session().fencing().gate().write(new ClientBatch(sound, answers, log));
+      now.store().fencing().gate().write(new ClientBatch(sound, answers, log));
     }
   }
 
   @Override
   public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
-    PrimaryIncarnation now = term;
-    WriteLog log = now.soundLog();
-    return log == null || !now.session().opened()
+    PrimaryIncarnation now = current;
+    WriteLog log = now.log().sound();
+    return log == null || !now.store().opened()
         ? CompletableFuture.failedFuture(
             new GateClosedException(GateClosedException.Kind.QUARANTINED, whyOut(now)))
         : acks.log(jobIds, log);
   }
 
-  private static String whyOut(PrimaryIncarnation term) {
-    return Objects.requireNonNullElse(term.loss(), "The node is starting or stopping");
+  private static String whyOut(PrimaryIncarnation now) {
+    return Objects.requireNonNullElse(now.log().loss(), "The node is starting or stopping");
   }
 
   @Override
   public RepairReport acceptLoss(RepairOptions options) throws IOException {
-    checkState(term.loss() != null, "This node has not lost its log");
-    Repair repair = new Repair(parts, term, survivors, options);
+    checkState(current.log().loss() != null, "This node has not lost its log");
+    Repair repair = new Repair(parts, current, survivors, options);
     try {
-      term.close();
+      current.close();
       RepairReport report = repair.carryOut();
-      term = new PrimaryIncarnation(parts);
+      current = new PrimaryIncarnation(parts);
       return report;
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot start a new log", e);
@@ -93,17 +96,24 @@ public final class Primary implements Duty {
 
   @Override
   public void maintain() throws IOException {
-    WriteLog log = term.soundLog();
-    if (log != null && term.session().opened()) {
-      Retention.enforce(parts, term.session(), log);
+    WriteLog log = current.log().sound();
+    StoreIncarnation store = current.store();
+    if (log == null || !store.opened()) {
+      return;
+    }
+    var retention = new Retention(parts.tuning().backupAfterBytes(), parts.tuning().keepLogBytes());
+    List<Snapshot> backups = parts.backups().all().stream().map(Backup::snapshot).toList();
+    retention.trim(log, backups, store.checkpointOffset());
+    if (retention.backupIsDue(log, backups) || parts.backups().newestIsAgeing()) {
+      store.backup();
     }
   }
 
   @Override
   public StoreStatus status() {
-    PrimaryIncarnation now = term;
-    WriteLog log = now.soundLog();
-    long applied = now.session().applier().offset();
+    PrimaryIncarnation now = current;
+    WriteLog log = now.log().sound();
+    long applied = now.store().applier().offset();
     return new StoreStatus(
         now.notServing(),
         null,
@@ -117,11 +127,11 @@ public final class Primary implements Duty {
 
   @Override
   public List<BindableService> services() {
-    return List.of(new ReplicationService(parts, () -> term, survivors));
+    return List.of(new ReplicationService(parts, () -> current, survivors));
   }
 
   @Override
   public void close() throws IOException {
-    term.close();
+    current.close();
   }
 }

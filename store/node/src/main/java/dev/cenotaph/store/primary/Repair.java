@@ -12,6 +12,7 @@ import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.Recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,12 +55,12 @@ final class Repair {
    *
    * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
    */
-  Repair(Parts parts, PrimaryIncarnation term, Survivors survivors, RepairOptions options)
+  Repair(Parts parts, PrimaryIncarnation primary, Survivors survivors, RepairOptions options)
       throws IOException {
     this.parts = parts;
     data = parts.data();
-    recordedOffset = term.recordedOffset();
-    own = new Source(parts.identity().node(), null, term.session().applied(), data.lineage());
+    recordedOffset = primary.recordedOffset();
+    own = new Source(parts.identity().node(), null, primary.store().applied(), data.lineage());
     sources.add(own);
     for (Backup backup : parts.backups().all()) {
       sources.add(new Source(own.node(), backup, backup.marker(), own.lineage()));
@@ -98,7 +99,8 @@ final class Repair {
             .max(Comparator.comparingLong(source -> source.reaches().offset()))
             .orElseThrow(() -> new IllegalStateException(from + " has offered no copy"));
     if (from == null) {
-      long replayed = Recovery.reachOfLogAndBackup(parts, own.reaches());
+      LogMarker base = parts.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
+      long replayed = Recovery.reachOfLogAndBackup(parts.layout().writeLog(), base, own.reaches());
       checkState(
           replayed <= chosen.reaches().offset(),
           "The log and backups reach offset %s, and the best copy only %s. Stop the node, move its"

@@ -1,5 +1,7 @@
 package dev.cenotaph.store.primary;
 
+import static dev.cenotaph.store.data.ReplicationWire.marker;
+
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -9,8 +11,11 @@ import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.LogFeed;
+import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.DonateReply;
 import dev.cenotaph.store.v1.LogPiece;
@@ -23,7 +28,6 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -34,52 +38,56 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   private static final int MAX_CALLS = 64;
 
   private final Parts parts;
-  private final Supplier<PrimaryIncarnation> terms;
+  private final Supplier<PrimaryIncarnation> primaries;
   private final Survivors survivors;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
-  private interface Sender<T> {
-    void send(PrimaryIncarnation term, WriteLog log, Outbound<T> out) throws IOException;
-  }
-
-  ReplicationService(Parts parts, Supplier<PrimaryIncarnation> terms, Survivors survivors) {
+  ReplicationService(Parts parts, Supplier<PrimaryIncarnation> primaries, Survivors survivors) {
     this.survivors = survivors;
     this.parts = parts;
-    this.terms = terms;
+    this.primaries = primaries;
   }
 
   @Override
   public void follow(Position from, StreamObserver<LogPiece> stream) {
-    serve(stream, (term, log, out) -> new LogFeed(term, log, out).run(marker(from)));
+    PrimaryIncarnation primary = admit();
+    GrpcFeed.start(
+        primary.log(), marker(from), (ServerCallStreamObserver<LogPiece>) stream, calls::release);
   }
 
   @Override
   public void seed(Position from, StreamObserver<BackupPiece> stream) {
-    serve(
-        stream,
-        (term, log, out) -> {
-          if (log.fit(marker(from)) == WriteLog.Fit.DIVERGED) {
-            throw LogFeed.diverged();
-          }
-          boolean usable =
-              parts
-                  .backups()
-                  .newest()
-                  .map(Backup::marker)
-                  .filter(at -> at.offset() > from.getOffset())
-                  .filter(at -> log.fit(at) == WriteLog.Fit.FOLLOWS)
-                  .isPresent();
-          if (!usable) {
-            CompletableFuture.supplyAsync(() -> Io.call(term.session()::backup), parts.upkeep())
-                .join();
-          }
-          Backup backup = parts.backups().pinNewest().orElseThrow();
+    PrimaryIncarnation primary = admit();
+    var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
+    out.start(
+        () -> {
           try {
-            FolderTransfer.send(backup.data(), out::send);
+            sendBackup(primary, marker(from), out);
+            stream.onCompleted();
+          } catch (StatusRuntimeException e) {
+            stream.onError(e);
+          } catch (ReplicationException e) {
+            stream.onError(ReplicationWire.status(e));
+          } catch (IOException | CompletionException e) {
+            stream.onError(Status.UNAVAILABLE.withDescription(e.toString()).asRuntimeException());
           } finally {
-            parts.backups().unpin(backup);
+            calls.release();
           }
         });
+  }
+
+  private void sendBackup(PrimaryIncarnation primary, LogMarker from, Outbound<BackupPiece> out)
+      throws IOException {
+    WriteLog log = primary.log().forReplicas();
+    if (!LogFeed.canSeed(log, from, parts.backups().newest().map(Backup::snapshot))) {
+      CompletableFuture.supplyAsync(() -> Io.call(primary.store()::backup), parts.upkeep()).join();
+    }
+    Backup backup = parts.backups().pinNewest().orElseThrow();
+    try {
+      FolderTransfer.send(backup.data(), out::send);
+    } finally {
+      parts.backups().unpin(backup);
+    }
   }
 
   @Override
@@ -104,38 +112,19 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return donation;
   }
 
-  private static LogMarker marker(Position position) {
-    return new LogMarker(position.getEpochId(), position.getOffset());
-  }
-
-  private <T> void serve(StreamObserver<T> stream, Sender<T> sender) {
+  /** Takes a permit for a call that streams. A call that would fail at once gets no thread. */
+  private PrimaryIncarnation admit() {
     requireOwnReplica();
-    PrimaryIncarnation term = terms.get();
-    WriteLog log = term.soundLog();
-    if (term.loss() != null) {
-      throw Status.DATA_LOSS.withDescription("The primary has lost its log").asRuntimeException();
-    }
-    // Until it has opened, a primary may yet find that its log is not to be trusted.
-    if (log == null || !term.session().opened()) {
-      throw Status.UNAVAILABLE.withDescription("The primary does not serve").asRuntimeException();
+    PrimaryIncarnation primary = primaries.get();
+    try {
+      primary.log().forReplicas();
+    } catch (ReplicationException e) {
+      throw ReplicationWire.status(e);
     }
     if (!calls.tryAcquire()) {
       throw Status.RESOURCE_EXHAUSTED.withDescription("Too many replicas").asRuntimeException();
     }
-    var out = new Outbound<>((ServerCallStreamObserver<T>) stream);
-    out.start(
-        () -> {
-          try {
-            sender.send(term, log, out);
-            stream.onCompleted();
-          } catch (StatusRuntimeException e) {
-            stream.onError(e);
-          } catch (IOException | UncheckedIOException | CompletionException e) {
-            stream.onError(Status.UNAVAILABLE.withDescription(e.toString()).asRuntimeException());
-          } finally {
-            calls.release();
-          }
-        });
+    return primary;
   }
 
   /** The log and backups hold rows that no gate has filtered, so only a replica may have them. */

@@ -6,6 +6,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -23,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Offers a replica's copy to a primary that has lost its log, and sends it if a repair asks. */
-record Donor(Parts parts, StoreIncarnation session, ManagedChannel channel) {
+record Donor(Parts parts, StoreIncarnation store, ManagedChannel channel) {
   private static final Duration POLL = Duration.ofMillis(10);
 
   private interface Step {
@@ -33,7 +34,7 @@ record Donor(Parts parts, StoreIncarnation session, ManagedChannel channel) {
   /** On the follower's thread. */
   void offer() throws IOException {
     Lineage lineage = parts.data().lineage();
-    LogMarker data = session.applied();
+    LogMarker data = store.applied();
     // A backup from outside the lineage holds rows that an operator chose to give up.
     Optional<LogMarker> betterBackup =
         parts
@@ -44,7 +45,7 @@ record Donor(Parts parts, StoreIncarnation session, ManagedChannel channel) {
             .filter(at -> lineage.equals(Lineage.NONE) || lineage.includes(at));
     OfferRequest offer =
         OfferRequest.newBuilder()
-            .setReaches(Follower.position(betterBackup.orElse(data)))
+            .setReaches(ReplicationWire.position(betterBackup.orElse(data)))
             .addAllLineage(lineage.toMessages())
             .build();
     if (ReplicationGrpc.newBlockingStub(channel).offer(offer).getWanted()) {
@@ -73,7 +74,7 @@ record Donor(Parts parts, StoreIncarnation session, ManagedChannel channel) {
   /** It polls, because a node that is stopping runs no more tasks on its upkeep thread. */
   private void backUp() throws IOException {
     CompletableFuture<Backup> taken =
-        CompletableFuture.supplyAsync(() -> Io.call(session::backupAsItIs), parts.upkeep());
+        CompletableFuture.supplyAsync(() -> Io.call(store::backupAsItIs), parts.upkeep());
     while (!taken.isDone()) {
       if (channel.isShutdown()) {
         throw new CancellationException();

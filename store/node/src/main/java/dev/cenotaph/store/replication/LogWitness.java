@@ -1,34 +1,34 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.replication;
 
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.v1.LogMark;
-import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.log.WriteLog;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the authority vouch for a primary's log. Each epoch is recorded there before it takes a
- * write, and the log's end as it grows, so no disk that was wiped or put back passes for the one
- * that last served. One thread calls at a time.
+ * Checks a primary's log against the authority's record of it, and keeps that record current.
+ *
+ * <p>Each epoch is recorded before it takes a write, and the log's end as it grows, so no disk that
+ * was wiped or put back passes for the one that last served. One thread calls at a time.
  */
 final class LogWitness {
   private final WriteLog log;
-  private final Fencing fencing;
+  private final LogRegistry registry;
   private LogMark sent = LogMark.getDefaultInstance();
   private CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
 
-  LogWitness(WriteLog log, Fencing fencing) {
+  LogWitness(WriteLog log, LogRegistry registry) {
     this.log = log;
-    this.fencing = fencing;
+    this.registry = registry;
   }
 
   /** Why this is not the log that the authority's record speaks of, or null if it is. */
   @Nullable String mismatch(Optional<LogMark> recorded) {
     if (recorded.isEmpty()) {
       // The node first ran under a release that recorded only its number of starts.
-      boolean replaced = !log.predatesMarks() || fencing.incarnation() > log.starts();
+      boolean replaced = !log.predatesMarks() || registry.incarnation() > log.starts();
       return log.durableOffset() == 0 && replaced
           ? "this node has run before, but not with this log, which is empty"
           : null;
@@ -48,7 +48,7 @@ final class LogWitness {
         LogMark.newBuilder().setEpochId(log.epochId()).setOffset(log.durableOffset()).build();
     if (!mark.equals(sent)) {
       sent = mark;
-      committed = fencing.recordLog(mark);
+      committed = registry.recordLog(mark);
     }
     return committed;
   }

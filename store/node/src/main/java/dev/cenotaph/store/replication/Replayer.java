@@ -1,4 +1,4 @@
-package dev.cenotaph.store.data;
+package dev.cenotaph.store.replication;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
@@ -9,16 +9,16 @@ import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.ValueFiles;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Takes log frames through the gate into the engine, for a primary that rolls forward and for a
- * replica that follows. One thread feeds it.
+ * replica that follows. One loop feeds it.
  */
 public final class Replayer {
   private static final int IN_FLIGHT_BYTES = 32 << 20;
@@ -27,15 +27,17 @@ public final class Replayer {
   /** How many records the gate has let through on replay, and how many it has refused. */
   public record Counts(AtomicLong replayed, AtomicLong refused) {}
 
+  private record Batch(long bytes, CompletableFuture<Void> applied) {}
+
   private final Gate gate;
   private final ChangeSink sink;
   private final Counts counts;
-  private final Semaphore room = new Semaphore(IN_FLIGHT_BYTES);
-  private volatile boolean cancelled;
+  private final Queue<Batch> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
   private long offset;
   private CompletableFuture<Void> newest = CompletableFuture.completedFuture(null);
 
-  Replayer(Gate gate, ChangeSink sink, Counts counts, long offset) {
+  public Replayer(Gate gate, ChangeSink sink, Counts counts, long offset) {
     this.gate = gate;
     this.sink = sink;
     this.counts = counts;
@@ -52,10 +54,20 @@ public final class Replayer {
     return newest;
   }
 
-  /**
-   * Submits the frames that come next, or none of them if one cannot be decoded. It blocks while
-   * too much is in flight, and throws {@link CancellationException} once cancelled.
-   */
+  /** Completes when little enough is in flight. The feeder waits for it after each batch. */
+  public CompletableFuture<Void> room() {
+    CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
+    // Batches are applied in order, so the last one taken off stands for those before it.
+    while (!inFlight.isEmpty()
+        && (inFlightBytes >= IN_FLIGHT_BYTES || inFlight.element().applied().isDone())) {
+      Batch oldest = inFlight.remove();
+      inFlightBytes -= oldest.bytes();
+      room = oldest.applied();
+    }
+    return room;
+  }
+
+  /** Submits the frames that come next, or none of them if one cannot be decoded. */
   public void replay(List<Frame> frames, ValueFiles files) throws IOException {
     if (frames.get(0).after() != offset) {
       throw new IOException(
@@ -74,12 +86,6 @@ public final class Replayer {
       Value value = change instanceof Change.Put put ? put.value() : Value.EMPTY;
       bytes += RECORD_OVERHEAD_BYTES + value.size();
     }
-    int share = (int) Math.min(bytes, IN_FLIGHT_BYTES);
-    room.acquireUninterruptibly(share);
-    if (cancelled) {
-      room.release(share);
-      throw new CancellationException();
-    }
     long through = frames.get(frames.size() - 1).last();
     long fencePosition = frames.stream().mapToLong(Frame::fencePosition).max().orElseThrow();
     offset = through;
@@ -93,7 +99,8 @@ public final class Replayer {
               counts.replayed().addAndGet(changes.size() - refused);
               return sink.apply(refused == 0 ? changes : without(changes, live), through);
             });
-    newest.thenRun(() -> room.release(share));
+    inFlight.add(new Batch(bytes, newest));
+    inFlightBytes += bytes;
   }
 
   /** Drops the writes that are not among the live ones. An ack adds no row, so it always stays. */
@@ -109,11 +116,5 @@ public final class Replayer {
       }
     }
     return kept;
-  }
-
-  /** Frees the feeding thread, if it is blocked. Any thread may call. */
-  public void cancel() {
-    cancelled = true;
-    room.release(IN_FLIGHT_BYTES);
   }
 }

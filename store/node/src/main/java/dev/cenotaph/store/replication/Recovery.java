@@ -1,9 +1,6 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.replication;
 
 import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.store.data.Backup;
-import dev.cenotaph.store.data.DataFolder;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogDamagedException;
@@ -13,38 +10,37 @@ import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.log.WriteLog.Fit;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings a primary's data folder, log and backups into agreement while none of them is open. */
-final class Recovery {
+public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   /** Whether the data can roll forward. */
-  sealed interface Result {}
+  public sealed interface Result {}
 
   /** The log continues the data folder. */
-  record Ready(WriteLog log) implements Result {}
+  public record Ready(WriteLog log) implements Result {}
 
-  /** It does not, so acknowledged writes may be gone. */
-  record Lost(String why) implements Result {}
+  /** The log does not continue the data folder, so acknowledged writes may be gone. */
+  public record Lost(String why) implements Result {}
 
   private Recovery() {}
 
-  static Result recover(Parts parts) throws IOException {
-    DataFolder data = parts.data();
-    LogFolder folder = parts.layout().writeLog();
-    Backup backup = parts.backups().newest().orElse(null);
+  /** Creates the log if the node is new, and restores a backup if the data folder needs that. */
+  public static Result recover(LogFolder folder, StoredData data, RandomGenerator random)
+      throws IOException {
+    Snapshot backup = data.newestBackup().orElse(null);
     boolean empty = data.marker().equals(LogMarker.NONE);
     if (!folder.exists()) {
       if (!empty || backup != null) {
         return new Lost(folder + " is missing");
       }
-      var random = new SecureRandom();
       WriteLog.create(folder, WriteLog.newHistory(0, random), Lineage.NONE, random);
     }
     WriteLog log;
@@ -56,17 +52,18 @@ final class Recovery {
     if (backup != null
         && log.fit(backup.marker()) == Fit.FOLLOWS
         && (empty || log.fit(data.marker()) == Fit.TOO_OLD)) {
-      LOG.info("Reseeding the data folder from {}", backup.folder());
-      data.restore(backup);
+      LOG.info("Reseeding the data folder from {}", backup.name());
+      data.restoreNewestBackup();
     }
     String mismatch = mismatch(log, data.marker(), backup);
     return mismatch == null ? new Ready(log) : new Lost(mismatch);
   }
 
-  private static @Nullable String mismatch(WriteLog log, LogMarker data, @Nullable Backup backup) {
+  private static @Nullable String mismatch(
+      WriteLog log, LogMarker data, @Nullable Snapshot backup) {
     String holds = " holds records that the log does not, which ends at " + log.durableOffset();
     if (backup != null && log.fit(backup.marker()) == Fit.DIVERGED) {
-      return "the backup " + backup.folder() + holds;
+      return "the backup " + backup.name() + holds;
     }
     return switch (log.fit(data)) {
       case FOLLOWS -> null;
@@ -80,11 +77,13 @@ final class Recovery {
   /**
    * How far an emptied data folder would roll forward, if that may be further than this data did:
    * it is from another history, or met damage that lies before the newest backup. Otherwise 0.
+   *
+   * @param base the newest backup's marker, or {@link LogMarker#NONE}
    */
-  static long reachOfLogAndBackup(Parts parts, LogMarker data) throws IOException {
-    LogMarker base = parts.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
+  public static long reachOfLogAndBackup(LogFolder folder, LogMarker base, LogMarker data)
+      throws IOException {
     long reach = 0;
-    try (WriteLog log = new WriteLog(parts.layout().writeLog())) {
+    try (WriteLog log = new WriteLog(folder)) {
       if (log.fit(base) == Fit.FOLLOWS
           && (base.offset() > data.offset() || log.fit(data) == Fit.DIVERGED)) {
         try (LogReader reader = log.readAfter(base.offset())) {

@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between a primary and a replica. See {@link dev.cenotaph.store.Store}. */
-public interface Duty extends Closeable {
-  /** The newest session, which is closed while the data folder is being replaced. */
-  StoreIncarnation session();
+public interface NodeRole extends Closeable {
+  /** The newest incarnation, which is closed while the data folder is being replaced. */
+  StoreIncarnation incarnation();
 
   /** Why the node cannot serve until an operator acts, if that is so. */
   @Nullable String loss();

@@ -1,10 +1,10 @@
-package dev.cenotaph.store.data;
+package dev.cenotaph.store.replication;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Change;
-import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.store.log.ChangeSink;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -22,7 +22,12 @@ public final class Applier implements ChangeSink {
 
   private record Pending(List<Change> changes, long through, CompletableFuture<Void> applied) {}
 
-  private final RowEngine engine;
+  /** An engine, as the log sees it. */
+  public interface Target {
+    void apply(List<Change> changes) throws IOException;
+  }
+
+  private final Target engine;
   private final Loop loop;
   private final Runnable afterBatch;
   private final Queue<Pending> queue = new ConcurrentLinkedQueue<>();
@@ -30,7 +35,7 @@ public final class Applier implements ChangeSink {
   private volatile CompletableFuture<Void> newest = CompletableFuture.completedFuture(null);
   private volatile long offset;
 
-  Applier(RowEngine engine, Loop loop, long offset, Runnable afterBatch) {
+  public Applier(Target engine, Loop loop, long offset, Runnable afterBatch) {
     this.engine = engine;
     this.loop = loop;
     this.offset = offset;
@@ -47,7 +52,7 @@ public final class Applier implements ChangeSink {
   }
 
   /** Completes when all that has been submitted so far is applied. */
-  CompletableFuture<Void> caughtUp() {
+  public CompletableFuture<Void> caughtUp() {
     return newest;
   }
 

@@ -1,0 +1,136 @@
+package dev.cenotaph.store.replica;
+
+import static dev.cenotaph.store.data.ReplicationWire.failure;
+import static dev.cenotaph.store.data.ReplicationWire.position;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.FolderTransfer;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.replication.PrimaryLink;
+import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.v1.LogPiece;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
+
+/** A replica's calls to its primary over gRPC. Moving a backup blocks the follower's thread. */
+final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
+  private final Parts parts;
+  private final StoreIncarnation store;
+  private final Executor followerLoop;
+  private final ManagedChannel channel;
+
+  GrpcPrimaryLink(Parts parts, StoreIncarnation store, Executor followerLoop) {
+    this.parts = parts;
+    this.store = store;
+    this.followerLoop = followerLoop;
+    String primary = Objects.requireNonNull(parts.identity().store().primary());
+    var node = parts.config().cluster().nodesOf(primary).get(parts.identity().shard());
+    channel = Channels.peer(parts.config(), node.rpc());
+  }
+
+  @Override
+  public Subscription follow(LogMarker from, Receiver receiver) {
+    // A failed fetch may have been unable to remove what it had written.
+    Io.run(parts.data()::tidy);
+    channel.resetConnectBackoff();
+    // Pieces are parsed on the thread that uses them, which saves a hand-over.
+    ClientCall<Position, LogPiece> call =
+        channel.newCall(
+            ReplicationGrpc.getFollowMethod(), CallOptions.DEFAULT.withExecutor(followerLoop));
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(LogPiece piece) {
+            receiver.onPiece(piece);
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            receiver.onEnd(failure(status));
+          }
+        },
+        new Metadata());
+    call.sendMessage(position(from));
+    call.halfClose();
+    return new Subscription() {
+      @Override
+      public void request() {
+        call.request(1);
+      }
+
+      @Override
+      public void cancel() {
+        call.cancel("The replica has left the stream", null);
+      }
+    };
+  }
+
+  @Override
+  public void seed(LogMarker from, SeedListener listener) {
+    channel.resetConnectBackoff();
+    try {
+      blocking(() -> fetch(from, listener));
+      listener.onFetched();
+    } catch (IOException e) {
+      listener.onFailure(e);
+    }
+  }
+
+  private void fetch(LogMarker from, SeedListener listener) throws IOException {
+    try {
+      Path root = parts.data().prepare();
+      Iterator<BackupPiece> pieces = ReplicationGrpc.newBlockingStub(channel).seed(position(from));
+      while (pieces.hasNext()) {
+        BackupPiece piece = pieces.next();
+        listener.onProgress();
+        FolderTransfer.receive(root, piece);
+      }
+    } catch (IOException | StatusRuntimeException e) {
+      // No sweep or purge would reach the rows of half a backup.
+      parts.data().tidy();
+      throw e;
+    }
+  }
+
+  @Override
+  public void offer() throws IOException {
+    blocking(new Donor(parts, store, channel)::offer);
+  }
+
+  /** Leaving the context ends whichever of the work's calls is still open. */
+  private static void blocking(Io.Action work) throws IOException {
+    try (Context.CancellableContext calls = Context.current().withCancellation()) {
+      Context outer = calls.attach();
+      try {
+        Io.checked(work);
+      } finally {
+        calls.detach(outer);
+      }
+    } catch (StatusRuntimeException e) {
+      throw failure(e.getStatus());
+    } catch (CancellationException e) {
+      throw failure(Status.CANCELLED.withDescription("The node is stopping"));
+    }
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.cenotaph.store.replica;
+
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.data.ValueFolder;
+import dev.cenotaph.store.log.ValueFiles;
+import dev.cenotaph.store.replication.Follower;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A replica's open data together with its follower, on a real thread, files and connection. */
+final class ReplicaIncarnation implements Closeable {
+  private final ThreadLoop loop = new ThreadLoop("follower");
+  private final ValueFiles files;
+  private final StoreIncarnation store;
+  private final GrpcPrimaryLink link;
+  private final Follower follower;
+
+  ReplicaIncarnation(Parts parts) throws IOException {
+    Path received = parts.layout().log().resolve("received");
+    files = new ValueFiles(new FolderDisk(received), new ValueFolder(received));
+    store = new StoreIncarnation(parts, new ReceivedTrail(files, parts.data()));
+    link = new GrpcPrimaryLink(parts, store, loop);
+    follower = new Follower(loop, link, store, files, parts.data()::keep);
+    follower.start();
+  }
+
+  StoreIncarnation store() {
+    return store;
+  }
+
+  Follower follower() {
+    return follower;
+  }
+
+  /** Removes the side files that the engine has taken in. */
+  void tidy() {
+    files.deleteThrough(store.applier().offset());
+  }
+
+  @Override
+  public void close() throws IOException {
+    follower.stop();
+    link.close();
+    loop.close();
+    store.close();
+  }
+}

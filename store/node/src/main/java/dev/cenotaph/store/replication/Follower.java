@@ -1,0 +1,298 @@
+package dev.cenotaph.store.replication;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.ValueFiles;
+import dev.cenotaph.store.v1.LogFrame;
+import dev.cenotaph.store.v1.LogPiece;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds a replica's data from its primary. It reads no faster than the engine applies, and opens
+ * the data once it has all that the primary had when they connected. If the log no longer reaches
+ * back far enough, it fetches a backup and ends. Any thread may call.
+ */
+public final class Follower {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final Duration SLOW_RETRY = Duration.ofSeconds(5);
+
+  /** The primary sends something twice a second. */
+  private static final Duration TOO_SILENT = Duration.ofSeconds(5);
+
+  private static final String DIVERGED =
+      "It holds records that its primary's log does not, and keeps them. Read from it what you need,"
+          + " or repair the primary from it; \"cenotaph accept-loss\" on this node gives them up";
+
+  private final Loop loop;
+  private final PrimaryLink link;
+  private final OpenData data;
+  private final Replayer replayer;
+  private final ValueFiles files;
+  private final Consumer<Lineage> keepLineage;
+  private final Lag lag;
+  private volatile boolean stopped;
+  private volatile boolean seeded;
+  private volatile boolean givenUp;
+  private volatile @Nullable String obstacle;
+  private volatile long heardNanos;
+  private volatile @Nullable String trouble = "It has not reached its primary yet";
+
+  /**
+   * @param loop writes large values and waits for checkpoints, so it must be this follower's own
+   * @param files for large values on their way into the engine
+   * @param keepLineage durably stores the primary's lineage beside the data
+   */
+  public Follower(
+      Loop loop, PrimaryLink link, OpenData data, ValueFiles files, Consumer<Lineage> keepLineage) {
+    this.loop = loop;
+    this.link = link;
+    this.data = data;
+    this.files = files;
+    this.keepLineage = keepLineage;
+    replayer = data.replayer();
+    lag = new Lag(loop::nanos);
+    heardNanos = loop.nanos();
+  }
+
+  public void start() {
+    later(this::connect);
+  }
+
+  /** No step begins after this. The caller closes the link and the loop. */
+  public void stop() {
+    stopped = true;
+  }
+
+  public Lag lag() {
+    return lag;
+  }
+
+  /** Why the replica is not following just now, or null if it is. */
+  public @Nullable String trouble() {
+    return trouble == null && silence().compareTo(TOO_SILENT) > 0
+        ? "It has read nothing from its primary for " + silence().toSeconds() + " s"
+        : trouble;
+  }
+
+  /** Why the replica could not follow when its primary last served, or null if it could. */
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  public boolean diverged() {
+    return DIVERGED.equals(obstacle);
+  }
+
+  /** Has the replica seed itself, whatever it holds. */
+  public void giveUpData() {
+    givenUp = true;
+  }
+
+  /** Whether a backup has been fetched, and waits to be swapped in. */
+  public boolean seeded() {
+    return seeded;
+  }
+
+  /** For how long the primary has sent nothing. */
+  public Duration silence() {
+    return Duration.ofNanos(loop.nanos() - heardNanos);
+  }
+
+  private void later(Runnable step) {
+    loop.execute(
+        () -> {
+          if (!stopped) {
+            step.run();
+          }
+        });
+  }
+
+  private void retryAfter(Duration pause) {
+    loop.schedule(pause, () -> later(this::connect));
+  }
+
+  private void connect() {
+    if (givenUp) {
+      link.seed(LogMarker.NONE, new Seeding());
+      return;
+    }
+    try {
+      // A stream that broke may have left part of a value, which the next one sends again.
+      files.deleteAfter(replayer.offset());
+      new Stream().open();
+    } catch (UncheckedIOException e) {
+      failed(e, RETRY);
+    }
+  }
+
+  private LogMarker position() {
+    return new LogMarker(data.epochId(), replayer.offset());
+  }
+
+  private void seedBecause(String why) {
+    reportObstacle(why + ". Seeding from a backup");
+    link.seed(position(), new Seeding());
+  }
+
+  private void primaryLostItsLog(String why) {
+    // If the rows were given up, that was for a copy that is now lost itself.
+    givenUp = false;
+    report(why);
+  }
+
+  private void offerCopy(String why) {
+    primaryLostItsLog(why);
+    try {
+      link.offer();
+      retryAfter(RETRY);
+    } catch (IOException e) {
+      failed(e, RETRY);
+    }
+  }
+
+  /** Reports a failure, and connects again after a pause that is longer for a local one. */
+  private void failed(Exception failure, Duration pause) {
+    if (!(failure instanceof ReplicationException remote)) {
+      reportObstacle(failure.toString());
+      retryAfter(SLOW_RETRY);
+      return;
+    }
+    switch (remote.kind()) {
+      case AWAY -> report(remote.why());
+      case LOG_LOST -> primaryLostItsLog(remote.why());
+      case DIVERGED -> reportObstacle(DIVERGED);
+      case NEEDS_SEED, REFUSED -> reportObstacle(remote.why());
+    }
+    retryAfter(pause);
+  }
+
+  private void reportObstacle(String why) {
+    obstacle = why;
+    report(why);
+  }
+
+  private void report(String why) {
+    if (!why.equals(trouble) && !stopped) {
+      LOG.warn("Not following the primary. {}", why);
+    }
+    trouble = why;
+  }
+
+  private static Frame frame(LogFrame sent) {
+    return new Frame(sent.getAfter(), sent.getLast(), sent.getFencePosition(), sent.getRecords());
+  }
+
+  /** One connection to the primary's feed. */
+  private final class Stream implements PrimaryLink.Receiver {
+    private static final long UNKNOWN = -1;
+
+    private PrimaryLink.@Nullable Subscription subscription;
+
+    /** The offset at which the replica has caught up. */
+    private long target = UNKNOWN;
+
+    void open() {
+      subscription = link.follow(position(), this);
+      subscription.request();
+    }
+
+    @Override
+    public void onPiece(LogPiece piece) {
+      whileOpen(
+          open -> {
+            try {
+              receive(piece);
+              replayer.room().thenRun(() -> whileOpen(PrimaryLink.Subscription::request));
+            } catch (LogDamagedException e) {
+              close(open);
+              seedBecause("A value from the primary's log is damaged");
+            } catch (IOException | UncheckedIOException e) {
+              close(open);
+              failed(e, RETRY);
+            }
+          });
+    }
+
+    @Override
+    public void onEnd(ReplicationException why) {
+      whileOpen(
+          open -> {
+            close(open);
+            switch (why.kind()) {
+              case NEEDS_SEED -> seedBecause(why.why());
+              case LOG_LOST -> offerCopy(why.why());
+              default -> failed(why, RETRY);
+            }
+          });
+    }
+
+    private void whileOpen(Consumer<PrimaryLink.Subscription> step) {
+      later(
+          () -> {
+            if (subscription != null) {
+              step.accept(subscription);
+            }
+          });
+    }
+
+    private void close(PrimaryLink.Subscription open) {
+      subscription = null;
+      open.cancel();
+    }
+
+    private void receive(LogPiece piece) throws IOException {
+      heardNanos = loop.nanos();
+      if (target == UNKNOWN) {
+        LOG.info("Following the primary from offset {}", replayer.offset());
+        keepLineage.accept(Lineage.from(piece.getLineageList()));
+        data.follow(piece.getEpochId());
+        target = piece.getDurableOffset();
+      }
+      lag.heard(piece.getDurableOffset());
+      if (piece.getValueOffset() != 0) {
+        files.receive(piece.getValueOffset(), piece.getValue());
+      }
+      if (piece.getFramesCount() > 0) {
+        replayer.replay(piece.getFramesList().stream().map(Follower::frame).toList(), files);
+      }
+      trouble = null;
+      // An empty piece shows nothing about a replica that fails at its next record.
+      if (piece.getFramesCount() > 0 || replayer.offset() >= piece.getDurableOffset()) {
+        obstacle = null;
+      }
+      if (replayer.offset() >= target) {
+        replayer.applied().thenRun(data::open);
+        target = Long.MAX_VALUE;
+      }
+    }
+  }
+
+  /** One attempt to fetch a backup. */
+  private final class Seeding implements PrimaryLink.SeedListener {
+    @Override
+    public void onProgress() {
+      heardNanos = loop.nanos();
+    }
+
+    @Override
+    public void onFetched() {
+      seeded = true;
+    }
+
+    /** The pause is long, because each attempt may cost the primary a backup. */
+    @Override
+    public void onFailure(IOException why) {
+      later(() -> failed(why, SLOW_RETRY));
+    }
+  }
+}

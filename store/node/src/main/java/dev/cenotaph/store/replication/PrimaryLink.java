@@ -1,0 +1,46 @@
+package dev.cenotaph.store.replication;
+
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.v1.LogPiece;
+import java.io.IOException;
+
+/**
+ * A replica's calls to its primary. Backups travel as an engine's files, so the link moves them
+ * itself and the follower only says when. Every method is called on the follower's loop.
+ */
+public interface PrimaryLink {
+  /** Hears one stream, on any thread. Pieces come once each and in order until the stream ends. */
+  interface Receiver {
+    void onPiece(LogPiece piece);
+
+    void onEnd(ReplicationException why);
+  }
+
+  /** The replica's end of a stream. */
+  interface Subscription {
+    /** Asks for one more piece. None comes unasked. */
+    void request();
+
+    void cancel();
+  }
+
+  /** Hears how the fetching of a backup goes, on any thread. */
+  interface SeedListener {
+    void onProgress();
+
+    /** The whole backup lies beside the data folder, ready to be swapped in. */
+    void onFetched();
+
+    /** Nothing of the backup is left. */
+    void onFailure(IOException why);
+  }
+
+  /** Streams the primary's synced log from a position onwards. */
+  Subscription follow(LogMarker from, Receiver receiver);
+
+  /** Fetches a backup that goes further than the position. It may hold up the loop meanwhile. */
+  void seed(LogMarker from, SeedListener listener);
+
+  /** Offers this copy to a primary that has lost its log, and sends it if a repair wants it. */
+  void offer() throws IOException;
+}

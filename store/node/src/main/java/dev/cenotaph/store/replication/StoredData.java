@@ -1,0 +1,16 @@
+package dev.cenotaph.store.replication;
+
+import dev.cenotaph.engines.LogMarker;
+import java.io.IOException;
+import java.util.Optional;
+
+/** A node's data folder and backups, while no engine has them open. */
+public interface StoredData {
+  /** How much of which log the data folder holds. */
+  LogMarker marker() throws IOException;
+
+  Optional<Snapshot> newestBackup();
+
+  /** Replaces the data folder's contents by the newest backup's. */
+  void restoreNewestBackup() throws IOException;
+}
