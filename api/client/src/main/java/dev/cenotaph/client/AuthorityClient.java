@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * subject that has been reopened since.
  */
 public final class AuthorityClient {
-  /** As an expected generation: whatever the subject's is now. */
+  /** Pass this as the expected generation to accept whichever generation the subject has now. */
   public static final long ANY_GENERATION = 0;
 
   private static final Duration TIME_PER_SUBJECT = Duration.ofNanos(100_000);
@@ -54,7 +54,8 @@ public final class AuthorityClient {
     this.nodes = nodes;
     completions = new Completions(nodes, ErasuresGrpc.getAwaitCompleteMethod());
     settlements = new Completions(nodes, ErasuresGrpc.getAwaitSettledMethod());
-    // Parsing the first status would otherwise load this for 0.1 s on a thread that carries writes.
+    // Loads the message classes now. Otherwise the first erasure status to arrive would load them,
+    // and stall a thread that carries writes for 0.1 s.
     var unused = Erasure.getDescriptor();
   }
 
@@ -84,8 +85,8 @@ public final class AuthorityClient {
   }
 
   /**
-   * For a list that may be old. A subject that was reopened after an earlier erasure is left alone,
-   * and its result's erasure id is 0.
+   * Erases the subjects of a list that may be out of date. A subject that was reopened after an
+   * earlier erasure is left alone, and its result's erasure id is 0.
    */
   public CompletableFuture<List<EraseResult>> eraseAllUnlessReopened(
       List<String> subjects, String ticket, @Nullable Instant due) {
@@ -164,7 +165,8 @@ public final class AuthorityClient {
    */
   public void refusals(String subject, Consumer<RefusalBatch> sink) throws InterruptedException {
     try {
-      // Any look-up finds a node that is answering.
+      // A stream is not retried, so a look-up first finds a node that is answering. Any subject
+      // will do.
       subject(subject.isEmpty() ? "-" : subject).get();
       RefusalsRequest request = RefusalsRequest.newBuilder().setSubject(subject).build();
       nodes.stream(ErasuresGrpc.getListRefusalsMethod(), request, sink::accept);
@@ -177,7 +179,10 @@ public final class AuthorityClient {
     nodes.close();
   }
 
-  /** Sends again those whose generation was guessed wrong, with the one that the reply gave. */
+  /**
+   * Sends the erasures with guessed generations, and resends each wrong guess with the generation
+   * from the reply.
+   */
   private CompletableFuture<List<EraseResult>> eraseFromGuesses(
       EraseRequest terms, List<SubjectChange> guesses) {
     return send(terms, guesses)
@@ -216,7 +221,10 @@ public final class AuthorityClient {
         .thenApply(EraseReply::getResultsList);
   }
 
-  /** A reopening that went to two nodes is refused by one because the other carried it out. */
+  /**
+   * Checks whether a refused reopening has in fact happened. After a failover, one node may refuse
+   * it because another already carried it out.
+   */
   private CompletableFuture<SubjectState> alreadyReopened(
       String subject, long tombstone, Throwable failure) {
     CompletableFuture<SubjectState> failed = CompletableFuture.failedFuture(failure);

@@ -16,8 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
- * The way in to a cluster, with one connection to each node that it uses. Thread-safe. Share one
- * across an app: the more writes pass through a client, the better it batches.
+ * The entry point to a cluster, with one connection to each node that it uses. Thread-safe. Share
+ * one across an app: the more writes pass through a client, the better it batches.
  */
 public final class CenotaphClient implements AutoCloseable {
   private final ClusterMap cluster;

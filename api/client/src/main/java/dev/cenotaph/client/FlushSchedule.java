@@ -10,15 +10,21 @@ import java.time.Instant;
  * name, so all of a node's clients send together and share one barrier and one sync, while
  * different nodes take turns on the client's threads. A wrong clock only loses that sharing.
  *
- * <p>The beat is once a linger, and twice while the node answers quickly. Not thread-safe.
+ * <p>There is one flush in each linger period, or two while the node answers quickly. Not
+ * thread-safe.
  */
 final class FlushSchedule {
   private static final int LANES = 8;
 
-  /** Keeps a store's shards, whose names hash to neighbours, in lanes far apart. */
+  /**
+   * The shards of a store have consecutive name hashes. This stride spreads their flush times
+   * apart.
+   */
   private static final int LANE_STRIDE = 3;
 
-  /** One pause of the node must not change the beat. */
+  /**
+   * Response times are averaged over many batches, so that one pause does not change the schedule.
+   */
   private static final int SMOOTHING = 128;
 
   private static final double QUICK_BELOW_LINGERS = 0.55;
@@ -35,14 +41,14 @@ final class FlushSchedule {
     answerNanos = lingerNanos;
   }
 
-  /** A batch has been accepted this long after it was sent. */
+  /** Records how long the node took to accept a batch. */
   void answered(long tookNanos, boolean crowded) {
     answerNanos += (Math.min(tookNanos, 2 * lingerNanos) - answerNanos) / SMOOTHING;
     double limit = quick ? SLOW_ABOVE_LINGERS : QUICK_BELOW_LINGERS;
     quick = crowded && answerNanos < limit * lingerNanos;
   }
 
-  /** Any thread may ask. */
+  /** The time until the next flush. Unlike the other methods, any thread may call it. */
   Duration untilNext(Instant now) {
     long periodNanos = quick ? lingerNanos / 2 : lingerNanos;
     long sinceLast = Math.floorMod(Instant.EPOCH.until(now, NANOS) - phaseNanos, periodNanos);

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** What {@link CompletableFuture} lacks. */
+/** Helpers for the futures of gRPC calls. */
 final class Futures {
   private Futures() {}
 

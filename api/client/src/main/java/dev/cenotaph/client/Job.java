@@ -64,7 +64,10 @@ public final class Job {
     return row.getValue();
   }
 
-  /** The {@link System#nanoTime} when the job was asked for. The gate checked it after that. */
+  /**
+   * The {@link System#nanoTime} at which the worker asked for the job. The gate checked it after
+   * that.
+   */
   public long requestedAtNanos() {
     return requestedAtNanos;
   }

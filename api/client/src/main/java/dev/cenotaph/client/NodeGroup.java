@@ -13,9 +13,8 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a call on whichever authority node, or agent, will answer it. A node that fails is passed
- * over, and one that is silent, as a paused one is, has the next asked as well. The node that
- * answers is the first asked next time. So a call may be made more than once, and must be safe to
+ * Makes a call on whichever authority node, or agent, will answer it. If a node fails, or is silent
+ * as a paused one is, the next is asked. So a call may be made more than once, and must be safe to
  * repeat late.
  */
 final class NodeGroup implements AutoCloseable {

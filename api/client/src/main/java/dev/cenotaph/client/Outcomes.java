@@ -25,7 +25,10 @@ final class Outcomes {
         : new Outcome.Invalid(detail);
   }
 
-  /** Whether a call that ended so before any reply was stopped at the door, as the next will be. */
+  /**
+   * Whether this status, if it comes before any reply, means that the node rejects the caller
+   * outright, so that a retry would fail too.
+   */
   static boolean barred(Status status) {
     return switch (status.getCode()) {
       case UNAUTHENTICATED, PERMISSION_DENIED, UNIMPLEMENTED -> true;

@@ -33,8 +33,8 @@ final class ShardWorker {
   private final int slots;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Deque<Long> toAck = new ArrayDeque<>();
-  private final Spacing takes = new Spacing(Duration.ofMillis(15));
-  private final Spacing acknowledgements = new Spacing(Duration.ofMillis(25));
+  private final CallPacer takes = new CallPacer(Duration.ofMillis(15));
+  private final CallPacer acknowledgements = new CallPacer(Duration.ofMillis(25));
   private final FailureLog failures;
   private int running;
   private boolean taking;

@@ -99,7 +99,7 @@ public final class StoreClient {
     tryWrite(write, true, callback);
   }
 
-  /** A write that is not urgent may wait a linger, to share a message with others. */
+  /** A write that is not urgent may wait for one linger period, to share a message with others. */
   void tryWrite(Write write, boolean urgent, Consumer<Outcome> callback) {
     if (!valid(write, callback)) {
       return;

@@ -5,24 +5,24 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
-/** Repeats a step on a beat, for as long as it has work. */
+/** Repeats a step at the times of a {@link FlushSchedule}, for as long as it has work. */
 final class Ticker {
   private final Connection connection;
-  private final FlushSchedule beat;
+  private final FlushSchedule schedule;
   private final BooleanSupplier step;
   private final AtomicBoolean armed = new AtomicBoolean();
   private final Runnable tick = this::tick;
 
   /** The step returns whether it needs another tick. */
-  Ticker(Connection connection, FlushSchedule beat, BooleanSupplier step) {
+  Ticker(Connection connection, FlushSchedule schedule, BooleanSupplier step) {
     this.connection = connection;
     this.step = step;
-    this.beat = beat;
+    this.schedule = schedule;
   }
 
   void wake() {
     if (!armed.get() && armed.compareAndSet(false, true)) {
-      Future<?> unused = connection.after(beat.untilNext(Instant.now()), tick);
+      Future<?> unused = connection.after(schedule.untilNext(Instant.now()), tick);
     }
   }
 

@@ -27,7 +27,7 @@ public record Write(String subject, long generation, String key, ByteString valu
     return "Write[" + subject + " at generation " + generation + "]";
   }
 
-  /** Why no store could take this write, or null. */
+  /** The reason why no store could accept this write, or null if it is valid. */
   public @Nullable String flaw(int maxValueBytes) {
     String subjectFlaw = Ids.flaw(subject);
     if (subjectFlaw != null) {
@@ -47,7 +47,7 @@ public record Write(String subject, long generation, String key, ByteString valu
     return "A value in this store can have at most " + maxValueBytes + " bytes";
   }
 
-  /** No less than its size in a batch. */
+  /** An upper bound on the bytes that this write takes in a batch. */
   int bytes() {
     return subject.length() + key.length() + value.size() + 32;
   }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
  * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
  * worth sending, or for the {@link FlushSchedule}, whichever is first. To a node that says it is
- * crowded, a client whose writes overlap sends only on the beat. So do workers' results, which no
- * person waits for.
+ * crowded, a client whose writes overlap sends only at the scheduled times. Workers' results always
+ * wait for those times, because no person is waiting for them.
  *
  * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
  * the writes still queued here safe to retry. Callbacks run with no lock held.
@@ -32,10 +32,13 @@ final class WriteStream {
   private static final int WORTHWHILE_WHEN_CROWDED = 512;
   private static final long OVERLAP_MEMORY_NANOS = 1_000_000_000;
 
-  /** A batch that holds only refused writes is silent until they are audited. */
-  private static final int SILENT_BATCHES_ON_BEAT = 4;
+  /**
+   * A batch of only refused writes gets no reply until they are audited, so a few unanswered
+   * batches do not stop the scheduled flushes.
+   */
+  private static final int SILENT_BATCHES_WHEN_SCHEDULED = 4;
 
-  /** Across a real network a healthy node has this many more batches in hand than the last. */
+  /** Over a real network, even a healthy node has this many unanswered batches besides the last. */
   private static final int SILENT_BATCHES_WHEN_HEALTHY = 2;
 
   private static final int MAX_LINGERS = 8;
@@ -44,7 +47,7 @@ final class WriteStream {
 
   private final Connection connection;
   private final Budget budget;
-  private final FlushSchedule beat;
+  private final FlushSchedule schedule;
   private final Ticker ticker;
   private final long lingerNanos;
   private final long deadlineNanos;
@@ -62,8 +65,8 @@ final class WriteStream {
   WriteStream(Connection connection, Budget budget, ClientOptions options) {
     this.connection = connection;
     this.budget = budget;
-    beat = new FlushSchedule(connection.node(), options.linger());
-    ticker = new Ticker(connection, beat, this::tick);
+    schedule = new FlushSchedule(connection.node(), options.linger());
+    ticker = new Ticker(connection, schedule, this::tick);
     lingerNanos = options.linger().toNanos();
     deadlineNanos = options.deadline().toNanos();
     timedOut = new Outcome.Unknown(connection.node() + " did not answer in time");
@@ -88,7 +91,7 @@ final class WriteStream {
       if (call != null) {
         call.sent.expire(now - deadlineNanos, timedOut, ended);
       }
-      opening = advance(now, /* onBeat= */ true);
+      opening = advance(now, /* scheduled= */ true);
       busy = busy();
     }
     open(opening);
@@ -118,7 +121,7 @@ final class WriteStream {
       queue.add(pending);
       queuedBytes += pending.bytes;
       queuedUrgent += pending.urgent ? 1 : 0;
-      opening = advance(pending.queuedAtNanos, /* onBeat= */ false);
+      opening = advance(pending.queuedAtNanos, /* scheduled= */ false);
     }
     open(opening);
     ticker.wake();
@@ -130,9 +133,9 @@ final class WriteStream {
   }
 
   /** Sends what is due, or returns a new call for the caller to open outside the lock. */
-  private @Nullable Call advance(long nowNanos, boolean onBeat) {
+  private @Nullable Call advance(long nowNanos, boolean scheduled) {
     if (call != null) {
-      flush(call, nowNanos, onBeat);
+      flush(call, nowNanos, scheduled);
       return null;
     }
     if (queue.isEmpty() || nowNanos - reopenAtNanos < 0) {
@@ -156,11 +159,11 @@ final class WriteStream {
   }
 
   private void flush(Call on) {
-    flush(on, System.nanoTime(), /* onBeat= */ false);
+    flush(on, System.nanoTime(), /* scheduled= */ false);
   }
 
-  private void flush(Call on, long nowNanos, boolean onBeat) {
-    while (on.equals(call) && on.started && due(on, nowNanos, onBeat) && on.rpc.isReady()) {
+  private void flush(Call on, long nowNanos, boolean scheduled) {
+    while (on.equals(call) && on.started && due(on, nowNanos, scheduled) && on.rpc.isReady()) {
       List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
       WriteBatch.Builder batch = WriteBatch.newBuilder();
       int bytes = 0;
@@ -175,16 +178,16 @@ final class WriteStream {
     }
   }
 
-  private boolean due(Call on, long nowNanos, boolean onBeat) {
+  private boolean due(Call on, long nowNanos, boolean scheduled) {
     if (queue.isEmpty()) {
       return false;
     }
-    if (onBeat && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_ON_BEAT) {
+    if (scheduled && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_WHEN_SCHEDULED) {
       return true;
     }
     if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
       return queue.size() >= WORTHWHILE_WHEN_CROWDED
-          || (onBeat && lingered(on, nowNanos - queue.element().queuedAtNanos));
+          || (scheduled && lingered(on, nowNanos - queue.element().queuedAtNanos));
     }
     return !on.sent.awaitsReply()
         || queue.size() >= WORTHWHILE_WRITES
@@ -214,7 +217,7 @@ final class WriteStream {
     return pending;
   }
 
-  /** One life of the stream. */
+  /** One gRPC call that carries the stream, from its opening until it breaks. */
   private final class Call extends ClientCall.Listener<WriteReply> {
     private final ClientCall<WriteBatch, WriteReply> rpc =
         connection.channel().newCall(RowsGrpc.getWriteMethod(), CallOptions.DEFAULT);
@@ -234,7 +237,7 @@ final class WriteStream {
       synchronized (WriteStream.this) {
         crowded = reply.getCrowded();
         if (reply.getAcceptedCount() > 0) {
-          beat.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
+          schedule.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
         }
         for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
           sent.answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);

@@ -10,13 +10,14 @@ class FlushScheduleTest {
   private static final Duration LINGER = Duration.ofMillis(8);
   private static final Instant NOW = Instant.parse("2030-01-31T12:00:00.0001Z");
 
-  private final FlushSchedule beat = new FlushSchedule("ledger-0", LINGER);
+  private final FlushSchedule schedule = new FlushSchedule("ledger-0", LINGER);
 
   @Test
   void clientsOfOneNodeShareItsMomentsAndItsSiblingHasOthers() {
-    assertThat(new FlushSchedule("ledger-0", LINGER).untilNext(NOW)).isEqualTo(beat.untilNext(NOW));
+    assertThat(new FlushSchedule("ledger-0", LINGER).untilNext(NOW))
+        .isEqualTo(schedule.untilNext(NOW));
     assertThat(new FlushSchedule("ledger-1", LINGER).untilNext(NOW))
-        .isNotEqualTo(beat.untilNext(NOW));
+        .isNotEqualTo(schedule.untilNext(NOW));
   }
 
   @Test
@@ -43,11 +44,11 @@ class FlushScheduleTest {
 
   private void answer(int batches, long millis, boolean crowded) {
     for (int i = 0; i < batches; i++) {
-      beat.answered(Duration.ofMillis(millis).toNanos(), crowded);
+      schedule.answered(Duration.ofMillis(millis).toNanos(), crowded);
     }
   }
 
   private Duration period() {
-    return beat.untilNext(NOW.plus(beat.untilNext(NOW)));
+    return schedule.untilNext(NOW.plus(schedule.untilNext(NOW)));
   }
 }

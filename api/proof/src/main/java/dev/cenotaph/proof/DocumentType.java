@@ -6,7 +6,7 @@ public enum DocumentType {
   CHECKPOINT("cenotaph.checkpoint"),
   AUDIT_EXPORT("cenotaph.audit_export");
 
-  /** Of every kind, and of the entries in an audit export. */
+  /** The format version of every document type, and of the entries in an audit export. */
   public static final int FORMAT = 1;
 
   public final String type;

@@ -129,9 +129,12 @@ public final class ExportCheck {
     }
   }
 
-  /** No entry opens like this, because an entry's type has no dot. */
-  private static byte[] opening(DocumentType kind) {
-    return ("{\"type\":\"" + kind.type + "\"").getBytes(US_ASCII);
+  /**
+   * The bytes with which a document of this type starts. No audit entry starts with them, because
+   * an entry's type has no dot.
+   */
+  private static byte[] opening(DocumentType documentType) {
+    return ("{\"type\":\"" + documentType.type + "\"").getBytes(US_ASCII);
   }
 
   private static boolean opens(byte[] line, byte[] opening) {

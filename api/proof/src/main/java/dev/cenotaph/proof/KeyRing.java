@@ -62,15 +62,15 @@ public final class KeyRing {
         .collect(Collectors.joining());
   }
 
-  /** Gives the document if one of these keys signed it, and as one of these kinds. */
-  public JsonNode verify(byte[] json, DocumentType... kinds) {
+  /** Gives the document if one of these keys signed it, and as one of these types. */
+  public JsonNode verify(byte[] json, DocumentType... documentTypes) {
     try {
       ObjectNode document = Json.parse(json, ObjectNode.class);
       String type = document.path("type").asText();
       checkArgument(
-          List.of(kinds).stream().anyMatch(kind -> kind.type.equals(type)),
+          List.of(documentTypes).stream().anyMatch(documentType -> documentType.type.equals(type)),
           "its type is not %s",
-          kinds[0].type);
+          documentTypes[0].type);
       checkArgument(
           document.path("format").intValue() == DocumentType.FORMAT,
           "this release reads format %s, not %s",

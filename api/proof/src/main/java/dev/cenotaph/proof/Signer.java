@@ -41,9 +41,12 @@ public final class Signer {
   }
 
   /** The body's members between the document's type and a signature that covers all the rest. */
-  public ObjectNode sign(DocumentType kind, Object body) {
+  public ObjectNode sign(DocumentType documentType, Object body) {
     ObjectNode document =
-        Json.MAPPER.createObjectNode().put("type", kind.type).put("format", DocumentType.FORMAT);
+        Json.MAPPER
+            .createObjectNode()
+            .put("type", documentType.type)
+            .put("format", DocumentType.FORMAT);
     document.setAll(Json.MAPPER.<ObjectNode>valueToTree(body));
     document.put("algorithm", ALGORITHM).put("key_id", KeyRing.idOf(publicKey));
     try {

@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 public final class Checksum {
   private Checksum() {}
 
-  /** Of the buffer's remaining bytes. */
+  /** The checksum of the buffer's remaining bytes. */
   public static int of(ByteBuffer bytes) {
     return of(bytes, bytes.position(), bytes.limit());
   }

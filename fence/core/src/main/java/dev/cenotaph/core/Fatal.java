@@ -9,7 +9,10 @@ public final class Fatal {
   private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
   private static final int EXIT_CODE = 70;
 
-  /** Its input ends when this process does. If that takes a second, it kills this process. */
+  /**
+   * A watchdog command. Its input closes when this process exits, and if that takes more than a
+   * second, it kills this process.
+   */
   private static final String KILLER = "timeout 1 cat || kill -9 $PPID";
 
   private Fatal() {}

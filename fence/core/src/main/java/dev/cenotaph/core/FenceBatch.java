@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.List;
 
-/** Fences on their way into the log, with all that is hashed for them worked out once. */
+/** A batch of fences to append to the log, with their hashes computed once. */
 final class FenceBatch {
   final List<Fence> fences;
   final byte[][] ids;

@@ -17,7 +17,7 @@ final class FenceChain {
 
   private final MessageDigest sha256;
 
-  /** Begins with the newest link. */
+  /** The input of the next hash. It begins with the newest link. */
   private final ByteBuffer input = ByteBuffer.allocate(ID_AT + FenceCodec.MAX_ID_BYTES);
 
   FenceChain(byte[] start) {

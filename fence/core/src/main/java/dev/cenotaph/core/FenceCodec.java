@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
  * four bytes of the chain's hash as a check. Length 0 marks a lower-case UUID packed in 16 bytes.
  */
 final class FenceCodec {
-  /** What a length byte can say, so that a torn record is read and then fails its check. */
+  /**
+   * The most that a length byte can hold, so that even a torn record can be read, and then fails
+   * its check.
+   */
   static final int MAX_ID_BYTES = 255;
 
   static final int MAX_RECORD_BYTES = 1 + Ids.MAX_LENGTH + 10 + 4;
@@ -84,7 +87,10 @@ final class FenceCodec {
     return others == 4 && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-';
   }
 
-  /** A start spells out every id in the log, and making strings would take most of its time. */
+  /**
+   * Formats a UUID as bytes. Opening the log does this for every id, and creating strings would
+   * take most of that time.
+   */
   private static byte[] uuid(long high, long low) {
     byte[] id = DASHES.clone();
     LONGS.set(id, 0, hex(high >>> 32));

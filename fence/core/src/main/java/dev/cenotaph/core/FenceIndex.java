@@ -77,7 +77,7 @@ final class FenceIndex implements AutoCloseable {
     }
   }
 
-  /** The entries of consecutive ids, sorted by table. */
+  /** The index entries for a run of consecutive fences, sorted by table. */
   static final class Stretch {
     private final long[][] byTable = new long[TABLES][];
 

@@ -97,8 +97,9 @@ public final class FenceLog implements AutoCloseable {
   }
 
   /**
-   * Whether the tombstone at a position, which must be this subject's, surely still stands. It
-   * touches no file, and so may be false for the few whose hash a later id shares.
+   * Whether the tombstone at this position, which must be this subject's, is certainly the
+   * subject's latest fence. It reads no file, so it may wrongly say false when a later id has the
+   * same hash.
    */
   public boolean surelyStands(String subject, long position) {
     if (position > noReopeningAfter) {
@@ -213,7 +214,10 @@ public final class FenceLog implements AutoCloseable {
     return !segments.isEmpty() && last().count() < FenceSegment.CAPACITY;
   }
 
-  /** Loads the next few files side by side, and then takes them for as long as the chain holds. */
+  /**
+   * Loads the next few segment files in parallel, and keeps them for as long as the hash chain
+   * continues.
+   */
   private void loadNextFew(List<Disk.File> files) {
     int first = segments.size();
     int end = Math.min(files.size(), first + LOAD_AT_ONCE);

@@ -9,8 +9,9 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * The file beside a full segment that spares a start from hashing its chain again. It has a format
- * line, the chain's hash before each block, and one CRC-32C of those and of the whole segment.
+ * A file beside a full segment that saves hashing the segment's chain again at each start. It has a
+ * format line, the chain's hash before each block, and one CRC-32C of those and of the whole
+ * segment.
  *
  * <p>It says nothing about which subjects have fences. One that is missing, torn, of another
  * version or for other bytes costs only time, so it is never synced.

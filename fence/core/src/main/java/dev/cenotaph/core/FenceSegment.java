@@ -42,7 +42,10 @@ final class FenceSegment {
   private final Disk.File file;
   private final byte[] hashBefore;
 
-  /** Of every byte that was loaded or appended, so that a seal never vouches for later damage. */
+  /**
+   * The checksum of every byte that was loaded or appended, so that a seal never covers damage that
+   * came later.
+   */
   private final CRC32C checksum = new CRC32C();
 
   /** Grown by copying, so that a short log costs little. */
@@ -79,7 +82,8 @@ final class FenceSegment {
     this.file = file;
     byte[] bytes = file.read(0, (int) file.size());
     boolean whole = bytes.length >= HEADER_BYTES;
-    // A crash can tear the format line too, so only a whole one speaks of another release.
+    // A crash can tear the format line too, so only a complete one is taken as another release's
+    // version.
     if (whole
         && ANY_FORMAT.matcher(new String(bytes, 0, HEADER_BYTES, US_ASCII)).lookingAt()
         && !startsWith(bytes, FORMAT)) {

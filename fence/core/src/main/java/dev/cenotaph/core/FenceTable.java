@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class FenceTable {
   static final long MAX_POSITION = 0xffff_ffffL;
 
-  /** All the tables then take at most 4 MiB of the heap. */
+  /** Longer tables go off the heap, so all the tables together take at most 4 MiB of it. */
   private static final int LONGEST_ON_HEAP = 2048;
 
   private static final long[] NO_POSITIONS = {};
@@ -72,7 +72,7 @@ final class FenceTable {
     size++;
   }
 
-  /** What lies where the search for this hash begins. */
+  /** The entry in the first slot that a search for this hash probes. */
   long atHome(long hash) {
     return slots.get(home(hash));
   }

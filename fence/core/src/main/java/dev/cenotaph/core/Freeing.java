@@ -48,9 +48,10 @@ public final class Freeing {
   }
 
   /**
-   * Frees a file that another takes the name of. Whoever still has it open finds it cut short.
+   * Gradually frees the blocks of a file that another is renamed over. A reader that still has the
+   * old file open sees it truncated.
    *
-   * @param replacing says whether it has replaced the file, and durably
+   * @param replacing does the rename, and returns whether it has durably replaced the file
    */
   public void replaced(Path file, Io.Call<Boolean> replacing) throws IOException {
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
@@ -64,7 +65,7 @@ public final class Freeing {
     }
   }
 
-  /** What deleting it would free, which is nothing while it has another name. */
+  /** The bytes that deleting the file would free, which is none while it has another hard link. */
   private static long ownBytes(Path file) throws IOException {
     boolean onlyName = (int) Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS) == 1;
     return onlyName && Files.isRegularFile(file, NOFOLLOW_LINKS) ? Files.size(file) : 0;

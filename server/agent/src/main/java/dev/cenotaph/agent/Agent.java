@@ -56,7 +56,10 @@ public final class Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** A refused client waits for the next poll, and one refusal is seldom alone. */
+  /**
+   * The poll interval just after a refusal. A refused client waits for the next poll, and refusals
+   * tend to come in bursts.
+   */
   private static final Duration BRISK_POLL = Duration.ofMillis(5);
 
   private static final int BRISK_POLLS = 200;

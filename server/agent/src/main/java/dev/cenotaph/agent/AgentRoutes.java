@@ -17,7 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** An agent's HTTP API: how it stands, and a subject's raw count. */
+/** An agent's HTTP API: its status, and a subject's raw row count. */
 final class AgentRoutes {
   private final GatedReads reads;
   private final BooleanSupplier standingBy;

@@ -16,7 +16,7 @@ final class Heartbeat implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Heartbeat.class);
   private static final Duration INTERVAL = Duration.ofMillis(150);
 
-  /** Two of an idle node's barriers. */
+  /** Twice the interval between an idle node's barriers. */
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(1);
 
   /** A new incarnation needs a leader, so it is given time to outlast an election. */

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * which the standby itself could hear the authority. A wrong decision costs only a takeover.
  */
 final class TakeoverTimer {
-  /** Of the lease. The rest is left for the takeover, and for the active agent to fall silent. */
+  /**
+   * The share of the lease for which the heartbeat must stand still. The rest is left for the
+   * takeover, and for the active agent to fall silent.
+   */
   private static final double SHARE_OF_LEASE = 0.3;
 
   private static final Duration LEAST_PATIENCE = Duration.ofMillis(600);
@@ -35,7 +38,7 @@ final class TakeoverTimer {
         Math.max(nanos, LEAST_PATIENCE.toNanos()) + (secondAgent ? HEAD_START.toNanos() : 0);
   }
 
-  /** Starts a new watch, on a store that has just been opened. */
+  /** Starts timing afresh, for a store that has just been opened. */
   void restart() {
     lastBeat = null;
   }

@@ -39,7 +39,7 @@ import java.util.List;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
-  /** In the order started. */
+  /** Everything to close, in the order in which it was started. */
   private final List<AutoCloseable> parts = new ArrayList<>();
 
   private AuthorityServer() {}
@@ -76,7 +76,8 @@ public final class AuthorityServer implements AutoCloseable {
                 replication.service(),
                 new PeerService(logic),
                 new WitnessService(logic.witnesses()),
-                new TokensService(node, own(new ThreadLoop("roll")), fences, authority.controls()),
+                new TokensService(
+                    node, own(new ThreadLoop("token-list")), fences, authority.controls()),
                 new SurvivorService(config, replication),
                 new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));

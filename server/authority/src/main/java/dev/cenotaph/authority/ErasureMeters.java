@@ -17,10 +17,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Meters of the erasures that are still owed. They are worked out on the thread that scrapes. */
+/**
+ * Meters of the erasures that are not yet complete. They are computed on the thread that scrapes.
+ */
 final class ErasureMeters {
 
-  /** One scrape's gauges share one census. */
+  /**
+   * How long one count of the partial erasures is reused, so that the gauges of one scrape share
+   * it.
+   */
   private static final Duration CENSUS_LIFE = Duration.ofSeconds(2);
 
   private final StateSource state;

@@ -19,8 +19,9 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 
 /**
- * Stands before the routes, whose handlers may block. A call gets a thread only when its token has
- * one to spare and a short body has arrived whole, and it holds none while it waits for either.
+ * Admission control in front of the routes, whose handlers may block. A call gets a thread only
+ * when its token is within its share of threads and, if its body is short, all of the body has
+ * arrived. It holds no thread while it waits for either.
  */
 final class Admission extends Handler.Wrapper {
   /** Threads on which handlers start. */
@@ -35,7 +36,7 @@ final class Admission extends Handler.Wrapper {
   private static final Duration TIME_TO_FINISH = Duration.ofMillis(500);
   private static final String NO_TOKEN = "";
 
-  /** What the calls of one server draw on. */
+  /** The resource pools that the calls of one server share. */
   record Pools(Capacity capacity, ResourcePool handlers, ResourcePool senders) {}
 
   private final Grants grants;
@@ -84,7 +85,8 @@ final class Admission extends Handler.Wrapper {
     if (stopping) {
       exchange.refuse(stopped("Nothing was done"));
     } else if (HttpServer.READY_PATH.equals(request.getHttpURI().getPath())) {
-      // It reads no body, asks nothing that blocks, and has a short answer.
+      // This handler reads no body, never blocks and gives a short answer, so it needs no
+      // admission.
       exchange.run(getHandler());
     } else if (caller == null) {
       exchange.runInTurn(getHandler(), ResourcePool.Size.LARGE);

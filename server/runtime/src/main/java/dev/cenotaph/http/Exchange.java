@@ -101,7 +101,10 @@ public final class Exchange {
     ended.whenComplete((sent, failure) -> step.run());
   }
 
-  /** A 429 for a limit of the route's own. Stalled callers who are filling it are soon cut. */
+  /**
+   * A 429 for a limit that belongs to the route. It also has stalled callers disconnected, as they
+   * may be what fills the limit.
+   */
   public Problem tooMany(String detail) {
     pools.senders().makeRoom();
     return new Problem(429, detail);

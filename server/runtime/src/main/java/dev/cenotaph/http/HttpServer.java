@@ -102,7 +102,7 @@ public final class HttpServer implements AutoCloseable {
     if (!serving.getAsBoolean()) {
       throw new Problem(503, name + " is not serving");
     }
-    // The cluster's id lets a caller tell this node from a stranger on the same port.
+    // The cluster's id lets a caller tell this node from another cluster's on the same port.
     Bodies.write(context, Map.of("node", name, "cluster_id", node.config().cluster().id()));
   }
 

@@ -38,7 +38,7 @@ final class Problems {
     return new Problem(429, e.getMessage()).with("reason", "overloaded");
   }
 
-  /** Answers beneath Javalin. */
+  /** Writes a problem straight to Jetty's response, without Javalin. */
   static void write(Response response, Problem problem, Callback done) {
     response.setStatus(problem.status());
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.CONTENT_TYPE);

@@ -13,7 +13,10 @@ import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Invocable;
 import org.jspecify.annotations.Nullable;
 
-/** A request whose short body is gathered with no thread, and whose long one is watched. */
+/**
+ * A request whose body is read ahead without holding a thread if it is short. If it is long, its
+ * progress is watched for stalls.
+ */
 final class ReadAhead extends Request.Wrapper {
   private final ClientConnection connection;
   private final Claim buffers;

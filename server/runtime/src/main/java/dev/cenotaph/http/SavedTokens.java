@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 
-/** A node's own copy of the roll of tokens, so that a restart forgets no revocation. */
+/** A node's own copy of the token list, so that a restart forgets no revocation. */
 public final class SavedTokens {
   private static final int FORMAT = 1;
 
@@ -28,15 +28,16 @@ public final class SavedTokens {
   public static Grants load(NodeConfig config) {
     Grants grants = new Grants(config.grants(), config.self().store());
     if (Files.exists(file(config))) {
-      byte[] roll = Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);
-      grants.learn(Io.call(() -> TokenList.parseFrom(roll)));
+      byte[] tokenList =
+          Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);
+      grants.learn(Io.call(() -> TokenList.parseFrom(tokenList)));
     }
     return grants;
   }
 
-  static void save(NodeConfig config, TokenList roll) throws IOException {
+  static void save(NodeConfig config, TokenList tokenList) throws IOException {
     Contents contents =
-        new Contents(FORMAT, Base64.getEncoder().encodeToString(roll.toByteArray()));
+        new Contents(FORMAT, Base64.getEncoder().encodeToString(tokenList.toByteArray()));
     DurableFiles.createFolder(file(config).resolveSibling(""));
     DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(contents));
   }

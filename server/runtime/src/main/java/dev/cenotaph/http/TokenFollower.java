@@ -42,10 +42,11 @@ final class TokenFollower implements AutoCloseable {
   TokenFollower(NodeConfig config, Grants grants) {
     this.config = config;
     this.grants = grants;
-    saved = grants.roll();
+    saved = grants.tokenList();
     channels =
         config.cluster().authority().stream().map(at -> Channels.peer(config, at.rpc())).toList();
-    // An authority node serves only once it has caught up, which brings it the roll.
+    // An authority node need not wait. It serves only once it has caught up, and by then it has the
+    // token list.
     if (config.self().store() != null) {
       grants.currentAfter(current.completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS));
     }
@@ -60,7 +61,7 @@ final class TokenFollower implements AutoCloseable {
 
   private void follow(ManagedChannel channel) {
     WatchTokensRequest.Builder request = WatchTokensRequest.newBuilder();
-    grants.roll().getTokensList().stream()
+    grants.tokenList().getTokensList().stream()
         .filter(token -> token.getRevokedIn() != 0)
         .forEach(request::addRevoked);
     channel.resetConnectBackoff();
@@ -69,8 +70,8 @@ final class TokenFollower implements AutoCloseable {
             request.build(),
             new StreamObserver<>() {
               @Override
-              public void onNext(TokenList roll) {
-                grants.learn(roll);
+              public void onNext(TokenList tokenList) {
+                grants.learn(tokenList);
                 loop.execute(() -> heard(channel));
               }
 
@@ -90,11 +91,11 @@ final class TokenFollower implements AutoCloseable {
   private void heard(ManagedChannel channel) {
     answered.add(channel);
     noteTried(channel);
-    TokenList roll = grants.roll();
-    if (!roll.equals(saved)) {
+    TokenList tokenList = grants.tokenList();
+    if (!tokenList.equals(saved)) {
       try {
-        SavedTokens.save(config, roll);
-        saved = roll;
+        SavedTokens.save(config, tokenList);
+        saved = tokenList;
       } catch (IOException e) {
         LOG.error("Cannot save the tokens; after a restart they come from the authority alone", e);
       }

@@ -105,7 +105,10 @@ final class WriteBehind extends Response.Wrapper {
     return bytes == null ? BufferUtil.EMPTY_BUFFER : ByteBuffer.allocate(length).put(bytes).flip();
   }
 
-  /** Most writes have left by now, and never trouble the pool. */
+  /**
+   * Charges the unsent bytes to the pool. Most writes have been sent by now, and so never take the
+   * pool's lock.
+   */
   private synchronized void report() {
     if (reported || queuedBytes > 0) {
       reported = queuedBytes > 0;

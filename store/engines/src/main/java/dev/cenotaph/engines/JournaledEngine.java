@@ -116,8 +116,8 @@ public final class JournaledEngine implements Engine, Closeable {
   }
 
   /**
-   * Flushes the engine and drops the journal that this makes needless. It blocks, so it is not for
-   * the engine loop. A failure may be a failed sync, after which the store must stop.
+   * Flushes the engine and drops the part of the journal that the flush covers. It blocks, so it is
+   * not for the engine loop. A failure may be a failed sync, after which the store must stop.
    *
    * @param applied how far the log had been applied before this call
    */
@@ -158,7 +158,10 @@ public final class JournaledEngine implements Engine, Closeable {
     new ResumePoint(applied, start).write(backup);
   }
 
-  /** Its removals cannot be redone from the journal, so each is flushed. They are rare. */
+  /**
+   * A scan for the patrol. What it removes cannot be redone from the journal, so each removal is
+   * flushed. Removals are rare.
+   */
   public RowScan rawScan() {
     RowScan scan = rows.rawScan();
     return scan.removingBy(

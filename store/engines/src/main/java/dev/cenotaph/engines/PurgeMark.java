@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * Says which erasures' bytes a folder is rid of. It lies in that folder, so an older copy brings an
- * older mark.
+ * Records which erasures have had their bytes purged from a folder. It is stored in that folder, so
+ * restoring an older copy also restores an older mark.
  */
 public record PurgeMark(Path folder) {
   private static final int VERSION = 1;

@@ -26,7 +26,7 @@ public final class Bench {
   private final Options options;
   private final BiFunction<ClusterFile, Path, Operator> operators;
   private final Progress progress;
-  private final Site site;
+  private final RunEnvironment environment;
   private volatile @Nullable Run run;
   private volatile boolean keepFolder;
 
@@ -38,7 +38,7 @@ public final class Bench {
     this.options = options;
     this.operators = operators;
     progress = new Progress(log);
-    site = new Site(options);
+    environment = new RunEnvironment(options);
   }
 
   /**
@@ -59,24 +59,30 @@ public final class Bench {
 
   /** Checks the history in the folder of an earlier run again. */
   public static Result recheck(Path runFolder, PrintWriter log) throws IOException {
-    Findings findings = check(Site.history(runFolder), new Progress(log));
+    Findings findings = check(RunEnvironment.history(runFolder), new Progress(log));
     return new Result(new Report().addFindings(findings).fields(), findings.clean());
   }
 
   private Result run() throws IOException, InterruptedException {
-    ClusterFile cluster = site.prepare();
+    ClusterFile cluster = environment.prepare();
     int tag =
-        site.fresh() ? Long.hashCode(options.workload().seed()) : new SecureRandom().nextInt();
-    History history = Site.history(site.folder());
+        environment.fresh()
+            ? Long.hashCode(options.workload().seed())
+            : new SecureRandom().nextInt();
+    History history = RunEnvironment.history(environment.folder());
     Run started = new Run(options.workload(), cluster.map(), tag, history);
     run = started;
-    RunPhases session;
+    RunPhases phases;
     try (Clients clients = new Clients(cluster, started)) {
-      session =
+      phases =
           new RunPhases(
-              started, clients, site, operators.apply(cluster, site.clusterDir()), progress);
+              started,
+              clients,
+              environment,
+              operators.apply(cluster, environment.clusterDir()),
+              progress);
       try {
-        session.run(options);
+        phases.run(options);
       } finally {
         started.tasks.close();
       }
@@ -86,18 +92,18 @@ public final class Bench {
           "The run could not be finished: %s%nIts folder is kept: %s"
               .formatted(
                   Objects.toString(e.getMessage(), Throwables.getStackTraceAsString(e)),
-                  site.folder()),
+                  environment.folder()),
           e);
     }
-    site.release();
+    environment.release();
     started.history.finish(
-        new Manifest(Manifest.FORMAT, tag, options.workload(), cluster.map(), session.outages()));
+        new Manifest(Manifest.FORMAT, tag, options.workload(), cluster.map(), phases.outages()));
     Findings findings = check(history, progress);
     if (!findings.clean() || options.keep()) {
       keepFolder = true;
-      progress.say("to check this run again: cenotaph bench --recheck " + site.folder());
+      progress.say("to check this run again: cenotaph bench --recheck " + environment.folder());
     }
-    return new Result(session.report(findings).fields(), findings.clean());
+    return new Result(phases.report(findings).fields(), findings.clean());
   }
 
   private static Findings check(History history, Progress progress) throws IOException {
@@ -112,16 +118,16 @@ public final class Bench {
 
   /** The run's threads stop first, or a fault could start a node that nothing would stop. */
   private void cleanUp() {
-    // Read first: being stopped fails the run, and that is no reason to keep its folder.
+    // Read this first, because stopping fails the run, and that is no reason to keep its folder.
     boolean keep = keepFolder;
     Run started = run;
     if (started != null) {
       started.tasks.close();
       started.history.stop();
     }
-    site.release();
+    environment.release();
     if (!keep) {
-      Io.run(() -> FileTrees.delete(site.folder()));
+      Io.run(() -> FileTrees.delete(environment.folder()));
     }
   }
 }

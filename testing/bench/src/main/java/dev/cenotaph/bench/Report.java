@@ -87,7 +87,10 @@ final class Report {
         .toList();
   }
 
-  /** A probe that gets no answer breaks no promise, so the report says how many got one. */
+  /**
+   * An unanswered probe is not a violation, but checks nothing, so the report says how many were
+   * answered.
+   */
   void addProbes(Run run) {
     put("confirm_p99_ms_by_store", p99ByStore(run, run.meters.confirmsByStore));
     put("exports_answered", run.meters.exportsAnswered.sum());

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class RunPhases {
   private final Run run;
   private final Clients clients;
-  private final Site site;
+  private final RunEnvironment environment;
   private final Operator operator;
   private final Progress progress;
   private final Writer writer;
@@ -52,10 +52,11 @@ final class RunPhases {
   private long lastAccepted;
   private long lastStatusUs;
 
-  RunPhases(Run run, Clients clients, Site site, Operator operator, Progress progress) {
+  RunPhases(
+      Run run, Clients clients, RunEnvironment environment, Operator operator, Progress progress) {
     this.run = run;
     this.clients = clients;
-    this.site = site;
+    this.environment = environment;
     this.operator = operator;
     this.progress = progress;
     writer = new Writer(run, clients);
@@ -63,7 +64,7 @@ final class RunPhases {
     erasures = new ErasureTraffic(run, clients, writer, probes);
     replicas = ReplicaWatch.all(run, clients, writer);
     rollbacks = new Rollbacks(run, probes, erasures);
-    audit = new AuditTrail(run, clients, site.folder().resolve("refusals"));
+    audit = new AuditTrail(run, clients, environment.folder().resolve("refusals"));
   }
 
   void run(Options options) throws IOException, InterruptedException {
@@ -88,14 +89,15 @@ final class RunPhases {
   }
 
   private void startCluster() throws IOException {
-    Machine machine = site.machine();
+    Machine machine = environment.machine();
     if (machine == null) {
       new OutsideFaults(run, operator, progress::say).watch();
       return;
     }
-    if (site.fresh()) {
+    if (environment.fresh()) {
       progress.phase(
-          "starting %d nodes in %s".formatted(machine.cluster().nodes().size(), site.folder()));
+          "starting %d nodes in %s"
+              .formatted(machine.cluster().nodes().size(), environment.folder()));
       machine.cluster().up();
       processes = new ProcessMeter(machine.cluster().nodes());
       run.tasks.start(processes::keepSampling);
@@ -124,7 +126,10 @@ final class RunPhases {
     run.meters.retries.reset();
   }
 
-  /** Load machines that began at different times would each meet less than the whole load. */
+  /**
+   * Waits for the agreed start. If load machines began at different times, each would measure under
+   * less than the whole load.
+   */
   private void await(Instant startAt) throws IOException, InterruptedException {
     if (Instant.now().isAfter(startAt)) {
       throw new IOException("Set-up ended after " + startAt + "; give a later --start-at");
@@ -182,7 +187,7 @@ final class RunPhases {
   }
 
   private void inspect() throws IOException, InterruptedException {
-    FinalScan scan = new FinalScan(run, clients, !site.fresh());
+    FinalScan scan = new FinalScan(run, clients, !environment.fresh());
     progress.phase("scanning every store", () -> "%,d rows".formatted(scan.rows()));
     scan.scan();
     progress.phase("looking up the erased subjects");
@@ -200,7 +205,7 @@ final class RunPhases {
     report.put("replay_audit_events", audit.replayEvents());
     if (processes != null) {
       report.put("peak_rss_mb", processes.peakRssMb());
-      report.put("disk_mb", Folders.bytes(site.clusterDir()) >> 20);
+      report.put("disk_mb", Folders.bytes(environment.clusterDir()) >> 20);
     }
   }
 

@@ -160,7 +160,7 @@ final class BenchCommand implements Callable<Integer> {
     return leaseS == null ? null : new Lease(leaseS, Lease.Use.ALWAYS);
   }
 
-  /** The code behind the operator's own commands. */
+  /** Lets the benchmark run operations through the same code as the operator's commands. */
   private record Commands(HttpApi http, Path clusterDir) implements Operator {
     Commands(ClusterFile cluster, Path clusterDir) {
       this(new HttpApi(cluster, cluster.tokens().operator()), clusterDir);

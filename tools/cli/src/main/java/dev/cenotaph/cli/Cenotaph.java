@@ -130,7 +130,10 @@ public final class Cenotaph {
         .setExecutionExceptionHandler(Cenotaph::report);
   }
 
-  /** Reading every command's options takes longer than most commands do. */
+  /**
+   * The commands to register for these arguments. Registering them all takes longer than most
+   * commands take to run.
+   */
   private static List<Class<?>> commandsFor(String[] args) {
     for (Class<?> command : COMMANDS) {
       if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {

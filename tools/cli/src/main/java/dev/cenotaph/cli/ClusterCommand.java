@@ -82,7 +82,7 @@ public abstract class ClusterCommand implements Callable<Integer> {
         .println(json ? Io.call(() -> Json.MAPPER.writeValueAsString(result)) : text);
   }
 
-  /** Where words for a person go, so that they never mix with JSON. */
+  /** Where messages for a person are printed, so that they never mix with JSON. */
   protected final PrintWriter remarks() {
     return json ? spec.commandLine().getErr() : spec.commandLine().getOut();
   }

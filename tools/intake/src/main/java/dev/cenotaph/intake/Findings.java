@@ -18,7 +18,10 @@ final class Findings {
   private static final int REMARKS_KEPT = 1000;
   private static final int CHARS_QUOTED = 60;
 
-  /** How a spreadsheet is told that a cell is text. It also tells us to doubt nothing. */
+  /**
+   * The form ="text", which tells a spreadsheet that a cell is text. An id in this form is taken
+   * without question.
+   */
   private static final Pattern LITERAL = Pattern.compile("=\"([^\"]+)\"");
 
   private final List<Entry> entries = new ArrayList<>();
@@ -26,7 +29,7 @@ final class Findings {
   private final List<Remark> flaws = new ArrayList<>();
   private final Map<String, Integer> firstLines = new HashMap<>();
 
-  /** The ids that nothing has vouched for. */
+  /** The ids that were not marked as text, and so are also checked as a whole list. */
   private final List<String> plain = new ArrayList<>();
 
   private int flawCount;
@@ -42,7 +45,7 @@ final class Findings {
       exactly(line, literal.group(1));
       return;
     }
-    Doubts.about(cell)
+    SuspectIds.about(cell)
         .ifPresentOrElse(
             doubt -> doubt(line, cell, doubt),
             () -> {
@@ -76,17 +79,17 @@ final class Findings {
   }
 
   SubjectFile finish(boolean hasHeader) {
-    for (String id : Doubts.rounded(plain)) {
+    for (String id : SuspectIds.rounded(plain)) {
       doubt(lineOf(id), id, "may have lost every digit after the 15th in a spreadsheet");
     }
     if (!hasHeader && !plain.isEmpty() && lineOf(plain.get(0)) == entries.get(0).line()) {
       String first = plain.get(0);
-      if (Doubts.standsOut(first, plain.subList(1, plain.size()))) {
+      if (SuspectIds.standsOut(first, plain.subList(1, plain.size()))) {
         flaw(
             lineOf(first),
             quote(first)
                 + " is unlike the ids below it. If it is a heading, "
-                + Doubts.NAME_THE_COLUMN
+                + SuspectIds.NAME_THE_COLUMN
                 + "; if it is an id, add the line \"subject\" above it");
       }
     }

@@ -58,12 +58,15 @@ record Header(int line, char delimiter, List<String> names, @Nullable String cho
     return mayNameTitles() ? names.stream().filter(RIVAL.asMatchPredicate()).toList() : List.of();
   }
 
-  /** Whether {@link SafeCsv} wrote the file, which says what a leading apostrophe means. */
+  /**
+   * Whether {@link SafeCsv} wrote the file. If it did, a leading apostrophe is an escape and not
+   * part of the id.
+   */
   boolean ours() {
     return column(SafeCsv.MARK_COLUMN) >= 0;
   }
 
-  /** -1 if there is none. */
+  /** The index of the column with this name, or -1 if there is none. */
   int column(String name) {
     return names.stream().filter(name::equalsIgnoreCase).findFirst().map(names::indexOf).orElse(-1);
   }

@@ -15,7 +15,7 @@ import org.apache.commons.csv.QuoteMode;
  * {@link SubjectFile} reads back exactly. An apostrophe marks a cell as text.
  */
 public final class SafeCsv {
-  /** A file with this column is taken for ours. */
+  /** A file with this column is assumed to have been written by this class. */
   static final String MARK_COLUMN = "erasure_id";
 
   /** A cell starts after any delimiter, for a spreadsheet that expects another than the comma. */
@@ -24,7 +24,9 @@ public final class SafeCsv {
   private static final Pattern ACTIVE = Pattern.compile(CELL_START + "(?=[\\s\"]*[=+@'-])");
   private static final Pattern GUARD = Pattern.compile(CELL_START + "'");
 
-  /** Could be taken for a number or a date, unless it is a small whole number. */
+  /**
+   * Matches text that a spreadsheet could turn into a number or a date, except small whole numbers.
+   */
   private static final Pattern FRAGILE =
       Pattern.compile("(?![1-9]\\d{0,10}$)[\\d.($].*|(?i)true|false");
 
@@ -48,7 +50,7 @@ public final class SafeCsv {
     int column = columns.indexOf("subject");
     String id = guarded.get(column);
     if (!id.startsWith("'")
-        && (FRAGILE.matcher(id).matches() || Doubts.about(id).isPresent() || Cells.blank(id))) {
+        && (FRAGILE.matcher(id).matches() || SuspectIds.about(id).isPresent() || Cells.blank(id))) {
       guarded.set(column, "'" + id);
     }
     printer.printRecord(guarded);

@@ -40,6 +40,6 @@ public record SubjectFile(
         "This is not UTF-8 text; it may be a workbook or UTF-16. Save it as \"CSV UTF-8\".");
     List<String> lines = text.replace("\uFEFF", "").lines().limit(maxLines + 1L).toList();
     checkArgument(lines.size() <= maxLines, "A file may have %s lines; split it.", maxLines);
-    return new Reading(lines, column == null ? null : Cells.trim(column)).result();
+    return new LayoutReader(lines, column == null ? null : Cells.trim(column)).result();
   }
 }

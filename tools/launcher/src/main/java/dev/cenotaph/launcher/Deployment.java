@@ -96,7 +96,7 @@ public final class Deployment {
 
   private Bundle write(Host host) throws IOException {
     Path bundle = dir.resolve("hosts").resolve(host.address());
-    List<String> nodes = placement.nodesOn(host).stream().map(Place::name).toList();
+    List<String> nodes = placement.nodesOn(host).stream().map(PlannedNode::name).toList();
     Secrets.createFolder(NodeFolder.parent(bundle));
     if (Files.exists(HostFile.in(bundle))) {
       for (String former : Json.read(HostFile.in(bundle), HostFile.class).nodes()) {

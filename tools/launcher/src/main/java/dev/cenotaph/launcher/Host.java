@@ -60,7 +60,7 @@ record Host(
     return name.matches("[A-Za-z0-9.-]*[A-Za-z0-9]") && InternetDomainName.isValid(name);
   }
 
-  boolean runs(Place node) {
+  boolean runs(PlannedNode node) {
     return nodes.contains(node.name()) || (node.store() != null && nodes.contains(node.store()));
   }
 

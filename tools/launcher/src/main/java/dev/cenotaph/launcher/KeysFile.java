@@ -4,7 +4,10 @@ import dev.cenotaph.protocol.Formats;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** {@code keys.json}: what it takes to make a node of the cluster. No host's bundle holds it. */
+/**
+ * {@code keys.json}: the secrets that are needed to create a node of the cluster. No host's bundle
+ * holds it.
+ */
 record KeysFile(int format, CertificateAuthority ca, Map<String, String> nodeTokens) {
   static final int FORMAT = 1;
 

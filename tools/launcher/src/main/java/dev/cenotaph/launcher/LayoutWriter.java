@@ -74,7 +74,7 @@ final class LayoutWriter {
   private List<NodeSpec> placeNodes() {
     List<NodeSpec> nodes = new ArrayList<>();
     int port = plan.basePort();
-    for (Place node : plan.topology().places()) {
+    for (PlannedNode node : plan.topology().places()) {
       nodes.add(node.at("http", Ports.LOOPBACK, plan.host().apply(node.name()), port, dir));
       port += node.ports();
     }

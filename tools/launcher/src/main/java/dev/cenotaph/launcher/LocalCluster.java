@@ -146,7 +146,10 @@ public final class LocalCluster {
     return layout.spec(node.name()).store();
   }
 
-  /** Waits until the node serves. If it dies or never does, throws with its last words. */
+  /**
+   * Waits until the node serves. If it dies or never serves, this throws with the end of its
+   * output.
+   */
   public void awaitReady(String node) throws IOException {
     await(List.of(node(node)), LocalNode::isReady);
   }

@@ -122,7 +122,10 @@ public final class LocalNode {
     return pid().isPresent();
   }
 
-  /** Whether {@code /readyz} answers 200, from this cluster and not a stranger on the port. */
+  /**
+   * Whether {@code /readyz} answers 200, from this cluster and not from another process on the
+   * port.
+   */
   public boolean isReady() {
     try (InputStream body = probe("/readyz").getInputStream()) {
       return new String(body.readAllBytes(), UTF_8).contains(layout.cluster().clusterId());

@@ -20,7 +20,7 @@ import java.util.Set;
 record Placement(Topology topology, List<Host> hosts) {
   Placement {
     Set<String> addresses = new HashSet<>();
-    List<Place> places = topology.places();
+    List<PlannedNode> places = topology.places();
     for (Host host : hosts) {
       checkArgument(host != null, "hosts holds a null");
       checkArgument(addresses.add(host.address()), "two hosts are at %s", host.address());
@@ -32,14 +32,14 @@ record Placement(Topology topology, List<Host> hosts) {
             name);
       }
     }
-    for (Place node : places) {
+    for (PlannedNode node : places) {
       List<String> at = hosts.stream().filter(host -> host.runs(node)).map(Host::address).toList();
       checkArgument(
           at.size() == 1, "%s must be on exactly one host, but is on %s", node.name(), at);
     }
   }
 
-  List<Place> nodesOn(Host host) {
+  List<PlannedNode> nodesOn(Host host) {
     return topology.places().stream().filter(host::runs).toList();
   }
 
@@ -63,13 +63,13 @@ record Placement(Topology topology, List<Host> hosts) {
     RangeSet<Integer> taken = TreeRangeSet.create();
     for (NodeSpec node : earlier.nodes()) {
       int port = URI.create(node.http()).getPort();
-      Place place = Place.of(node);
+      PlannedNode place = PlannedNode.of(node);
       if (on(host, place, port).rpc().equals(node.rpc())) {
         kept.put(node.name(), port);
         taken.add(Range.closedOpen(port, port + place.ports()));
       }
     }
-    for (Place node : nodesOn(host)) {
+    for (PlannedNode node : nodesOn(host)) {
       int port = kept.getOrDefault(node.name(), host.firstPort());
       while (!kept.containsKey(node.name())
           && taken.intersects(Range.closedOpen(port, port + node.ports()))) {
@@ -84,7 +84,7 @@ record Placement(Topology topology, List<Host> hosts) {
     }
   }
 
-  private static NodeSpec on(Host host, Place node, int port) {
+  private static NodeSpec on(Host host, PlannedNode node, int port) {
     return node.at("https", host.address(), host.address(), port, host.home());
   }
 

@@ -29,7 +29,7 @@ public final class Ports {
   private Ports() {}
 
   public static int needed(Topology topology) {
-    return topology.places().stream().mapToInt(Place::ports).sum();
+    return topology.places().stream().mapToInt(PlannedNode::ports).sum();
   }
 
   /** A base port from which all that the topology needs are free just now. */

@@ -18,7 +18,7 @@ final class Relays {
   private final boolean byDefault;
 
   /** An external store's agent does not relay. */
-  private final List<Place> candidates;
+  private final List<PlannedNode> candidates;
 
   Relays(Topology topology, List<Host> hosts) {
     this.hosts = hosts;
@@ -29,7 +29,8 @@ final class Relays {
             .flatMap(
                 store ->
                     IntStream.range(0, store.shards())
-                        .mapToObj(shard -> new Place(store.nodeName(shard), store.name(), shard)))
+                        .mapToObj(
+                            shard -> new PlannedNode(store.nodeName(shard), store.name(), shard)))
             .toList();
     hosts.stream().map(Host::relay).filter(Objects::nonNull).distinct().forEach(this::check);
   }
@@ -43,11 +44,12 @@ final class Relays {
   private @Nullable String of(Host host) {
     return host.relay() != null || !byDefault
         ? host.relay()
-        : candidates.stream().filter(host::runs).map(Place::name).findFirst().orElse(null);
+        : candidates.stream().filter(host::runs).map(PlannedNode::name).findFirst().orElse(null);
   }
 
   private void check(String relay) {
-    List<Place> named = candidates.stream().filter(node -> node.name().equals(relay)).toList();
+    List<PlannedNode> named =
+        candidates.stream().filter(node -> node.name().equals(relay)).toList();
     checkArgument(!named.isEmpty(), "the relay \"%s\" is no node of a built-in store", relay);
     checkArgument(
         hosts.stream().anyMatch(host -> host.runs(named.get(0)) && relay.equals(of(host))),

@@ -90,16 +90,17 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
   }
 
   /** Every node, the authority's first, and a store's in shard order. */
-  List<Place> places() {
-    List<Place> places = new ArrayList<>();
+  List<PlannedNode> places() {
+    List<PlannedNode> places = new ArrayList<>();
     for (int i = 0; i < authorityNodes; i++) {
-      places.add(new Place("authority-" + i, null, i));
+      places.add(new PlannedNode("authority-" + i, null, i));
     }
     for (StoreSpec store : stores) {
       for (int shard = 0; shard < store.shards(); shard++) {
-        places.add(new Place(store.nodeName(shard), store.name(), shard));
+        places.add(new PlannedNode(store.nodeName(shard), store.name(), shard));
         if (standbys.contains(store.name())) {
-          places.add(new Place(NodeSpec.standbyName(store.nodeName(shard)), store.name(), shard));
+          places.add(
+              new PlannedNode(NodeSpec.standbyName(store.nodeName(shard)), store.name(), shard));
         }
       }
     }

@@ -29,7 +29,7 @@ public record WebhooksFile(int format, List<Webhook> webhooks) {
 
   /** Saves the endpoints, and puts them in the configuration of the folder's authority nodes. */
   public static void write(Path dir, List<Webhook> webhooks) throws IOException {
-    List<Path> configs = Amendments.configsIn(dir);
+    List<Path> configs = ClusterEdits.configsIn(dir);
     Secrets.write(in(dir), new WebhooksFile(FORMAT, webhooks));
     for (Path file : configs) {
       NodeConfig config = NodeConfig.read(file);

@@ -43,12 +43,12 @@ class StandbyLayoutTest {
     Layout before = create(Topology.read(file(alone)));
     String token = before.config("cache-0").token();
 
-    Amendments.addStandby(before, "cache");
+    ClusterEdits.addStandby(before, "cache");
 
     Layout after = Layout.open(before.dir());
     assertThat(after.cluster().nodes()).containsAll(before.cluster().nodes());
     assertThat(after.config("cache-0-standby").token()).isEqualTo(token);
-    StoreJoin join = Amendments.joinOf(after.dir(), "cache");
+    StoreJoin join = ClusterEdits.joinOf(after.dir(), "cache");
     assertThat(join.nodes())
         .extracting(NodeSpec::name)
         .containsExactly("cache-0", "cache-0-standby");

@@ -210,7 +210,10 @@ public abstract class CustodyContract extends EngineContract {
     fixture().custody().purger().purge(fixture().engine().progress(), tombstones, throttle);
   }
 
-  /** Stops at a rest that comes ever later, and further apart, so that some purge gets through. */
+  /**
+   * A throttle that interrupts a purge after some steps. Each interruption comes later than the
+   * last, so that a purge eventually finishes.
+   */
   private static Throttle stoppingAfter(int steps) {
     AtomicInteger left = new AtomicInteger(steps < 8 ? steps : steps * steps);
     return () -> {

@@ -71,7 +71,7 @@ public abstract class EngineContract {
 
   @AfterEach
   final void closeStore() throws Exception {
-    // There is none if newStore skipped the test or failed.
+    // The store is null if newStore skipped the test or failed.
     if (store != null) {
       store.close();
     }

@@ -84,7 +84,7 @@ final class Succession {
     try {
       late.finish();
     } catch (Exception shutOut) {
-      // That is how a store may refuse it.
+      // A store may refuse the call by throwing.
     }
 
     assertThat(later.sweep(ANN, CHUNK)).as("rows that landed after the sweep").containsExactly(0);

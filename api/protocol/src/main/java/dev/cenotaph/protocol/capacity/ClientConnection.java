@@ -34,7 +34,7 @@ public final class ClientConnection {
     cut.thenRun(close);
   }
 
-  /** Notes that a valid token of this name has come over the connection. */
+  /** Records that a valid token with this name was presented on the connection. */
   public void identify(String tokenName) {
     if (holder == null) {
       holder = tokenName;
@@ -71,7 +71,10 @@ public final class ClientConnection {
     cutOn(Runnable::run);
   }
 
-  /** For a thread that holds a lock, since closing a socket may end its calls there and then. */
+  /**
+   * Closes the connection on the given executor. A thread that holds a lock must use this, since
+   * closing a socket may end its calls on the closing thread.
+   */
   void cutOn(Executor closer) {
     doomed = true;
     closer.execute(() -> cut.complete(null));

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the connections to all of a node's ports. A new one is always let in, since nothing is
- * known of it yet, and at the limit another makes way: the oldest of those that have shown no
+ * Bounds the connections to all of a node's ports. A new one is always accepted, since its caller
+ * is not yet known, and at the limit another is evicted: the oldest of those that have shown no
  * token, from the address with the most of them, or else the longest idle of the token with the
  * most. The cluster's own nodes count towards the limit, and never make way.
  */
@@ -43,7 +43,7 @@ public final class ConnectionTable {
     this.limit = limit;
   }
 
-  /** For a thread that does nothing but accept, because it may be held up. */
+  /** Registers a new connection. It may block, so call it from a thread that only accepts. */
   public ClientConnection accept(@Nullable SocketAddress from) {
     String host = from instanceof InetSocketAddress at ? at.getHostString() : "";
     ClientConnection fresh = new ClientConnection(this);
@@ -102,7 +102,10 @@ public final class ConnectionTable {
     }
   }
 
-  /** An eighth of the places is left to strangers, so that each has time to show its token. */
+  /**
+   * An eighth of the table is kept for connections that have shown no token yet, so that each has
+   * time to do so.
+   */
   private @Nullable ClientConnection chooseToEvict() {
     boolean hasToken = strangers <= limit / 8;
     return byOwner.entrySet().stream()

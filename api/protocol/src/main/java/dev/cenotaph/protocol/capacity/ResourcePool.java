@@ -91,7 +91,7 @@ public final class ResourcePool {
     return new Claim(connection, owner);
   }
 
-  /** The same, for the call that has a claim in another pool. */
+  /** Like {@link #claim}, with the connection and owner of a claim in another pool. */
   public Claim claimLike(Claim other) {
     return new Claim(other.connection, other.owner);
   }
@@ -109,7 +109,10 @@ public final class ResourcePool {
     return cuts;
   }
 
-  /** Soon cuts the stalled callers that hold anything here, because a call has found no room. */
+  /**
+   * Called when a call finds no room. It schedules the disconnection of stalled callers that hold
+   * any of this pool.
+   */
   public synchronized void makeRoom() {
     wanted = true;
     if (!ticking) {
@@ -233,7 +236,9 @@ public final class ResourcePool {
       }
     }
 
-    /** What is buffered is a form of what was kept, so the two are not added. */
+    /**
+     * The buffered bytes are an encoded copy of the held ones, so the two amounts are not added.
+     */
     private long amount() {
       return Math.max(kept, buffered);
     }
@@ -298,7 +303,10 @@ public final class ResourcePool {
     }
   }
 
-  /** Of the lines that may go, that of the owner who holds least, and then the newest. */
+  /**
+   * Chooses among the queues that may proceed: first by the owner that holds least, then the
+   * newest.
+   */
   private Map.@Nullable Entry<Line, Deque<Waiter>> nextLine() {
     Map.Entry<Line, Deque<Waiter>> best = null;
     long least = Long.MAX_VALUE;

@@ -14,13 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds who holds a bearer token: one of the configuration, or of the authority's roll. */
+/** Finds who holds a bearer token, in the node's configuration or in the authority's token list. */
 public final class Grants {
   private static final String SCHEME = "Bearer ";
 
   private final List<Token> configured;
   private final @Nullable String store;
-  private TokenList roll = TokenList.getDefaultInstance();
+  private TokenList tokenList = TokenList.getDefaultInstance();
   private volatile Map<String, Grant> byHash;
   private volatile CompletableFuture<?> current = CompletableFuture.completedFuture(null);
 
@@ -36,14 +36,14 @@ public final class Grants {
   }
 
   /**
-   * The configured tokens and the roll's, revoked ones included. A name in the configuration
-   * replaces the roll's token of that name, so that new keys for a node shut out its old ones.
+   * The configured tokens and the listed ones, revoked ones included. A name in the configuration
+   * replaces the listed token of that name, so that new keys for a node shut out its old ones.
    */
-  public static List<Token> merge(List<Token> configured, TokenList roll) {
+  public static List<Token> merge(List<Token> configured, TokenList tokenList) {
     Set<String> names = configured.stream().map(Token::getName).collect(toSet());
     Map<String, Token> byHash = new LinkedHashMap<>();
     configured.forEach(token -> byHash.put(token.getSha256(), token));
-    roll.getTokensList().stream()
+    tokenList.getTokensList().stream()
         .filter(token -> token.getRevokedIn() != 0 || !names.contains(token.getName()))
         .forEach(token -> byHash.put(token.getSha256(), token));
     return List.copyOf(byHash.values());
@@ -62,7 +62,7 @@ public final class Grants {
     return byHash.containsKey(grant.tokenSha256());
   }
 
-  /** Why the grant is no good on this node, or null if it is. */
+  /** Why the grant is not valid on this node, or null if it is valid. */
   public @Nullable String limitOf(Grant grant) {
     return store == null
             || grant.role() != Role.WRITER
@@ -73,14 +73,14 @@ public final class Grants {
   }
 
   /**
-   * Takes in a roll of any age. The newest says which tokens exist, and a revocation in any of them
-   * is never forgotten.
+   * Merges in a token list of any age. The newest says which tokens exist, and a revocation in any
+   * of them is never forgotten.
    */
   public synchronized void learn(TokenList heard) {
-    TokenList newest = heard.getVersion() > roll.getVersion() ? heard : roll;
+    TokenList newest = heard.getVersion() > tokenList.getVersion() ? heard : tokenList;
     Map<String, Token> tokens = new LinkedHashMap<>();
     newest.getTokensList().forEach(token -> tokens.put(token.getSha256(), token));
-    Stream.concat(roll.getTokensList().stream(), heard.getTokensList().stream())
+    Stream.concat(tokenList.getTokensList().stream(), heard.getTokensList().stream())
         .filter(token -> token.getRevokedIn() != 0)
         .forEach(
             revoked ->
@@ -88,8 +88,8 @@ public final class Grants {
                     revoked.getSha256(),
                     revoked,
                     (one, next) -> one.getRevokedIn() != 0 ? one : next));
-    roll = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
-    byHash = live(merge(configured, roll));
+    tokenList = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
+    byHash = live(merge(configured, tokenList));
   }
 
   /** Says that revocations may be missing until the future, which must not fail, completes. */
@@ -97,14 +97,17 @@ public final class Grants {
     current = heard;
   }
 
-  /** Blocks until then. A server calls this before it listens. */
+  /**
+   * Blocks until the future given to {@link #currentAfter} completes. A server calls this before it
+   * listens.
+   */
   public void awaitCurrent() {
     current.join();
   }
 
-  /** All that has been learnt. */
-  public synchronized TokenList roll() {
-    return roll;
+  /** The merge of every token list that this node has received. */
+  public synchronized TokenList tokenList() {
+    return tokenList;
   }
 
   private static Map<String, Grant> live(List<Token> tokens) {

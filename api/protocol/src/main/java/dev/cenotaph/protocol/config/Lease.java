@@ -17,7 +17,7 @@ public record Lease(int seconds, Use use) {
   /** How often a node with nothing else to ask renews its lease. */
   public static final Duration RENEWAL = Duration.ofMillis(500);
 
-  /** When requests rest on the lease instead of a barrier of their own. */
+  /** When requests rely on the lease instead of on a barrier of their own. */
   public enum Use {
     @JsonProperty("outage")
     OUTAGE,
@@ -34,7 +34,7 @@ public record Lease(int seconds, Use use) {
     checkArgument(use != null, "a lease needs a use: outage or always");
   }
 
-  /** From the sending of a barrier to the end of the trust that it gives. */
+  /** How long the fences may be trusted, counted from the sending of a barrier. */
   public Duration length() {
     return RENEWAL.plusSeconds(seconds);
   }

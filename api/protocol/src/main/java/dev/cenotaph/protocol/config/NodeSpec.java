@@ -49,7 +49,10 @@ public record NodeSpec(
     return name.endsWith(STANDBY);
   }
 
-  /** The node that it is to the authority. Two agents are one node, with one token. */
+  /**
+   * The name by which the authority knows this process. An agent and its standby share one name and
+   * one token.
+   */
   public String identity() {
     return standby() ? name.substring(0, name.length() - STANDBY.length()) : name;
   }

@@ -28,13 +28,14 @@ public record Schedule(
   }
 
   /**
-   * From a node's confirmation of an erasure until its bytes have left the store's data and log.
+   * The longest time from a node's confirmation of an erasure until its bytes have left the store's
+   * data and log.
    */
   public Duration purgeDeadline() {
     return orElse(purgeDeadlineS, Duration.ofHours(1));
   }
 
-  /** From the taking of a backup until it is deleted. */
+  /** The longest time for which a backup is kept. */
   public Duration backupRetention() {
     return orElse(backupRetentionS, Duration.ofDays(7));
   }

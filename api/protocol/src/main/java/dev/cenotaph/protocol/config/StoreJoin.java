@@ -58,7 +58,8 @@ public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants
   }
 
   /**
-   * The grants for the roll. A replica's name its primary, whose configuration does not know it.
+   * The grants as entries for the authority's token list. A replica's entries name its primary,
+   * because the primary's own configuration does not know the new replica.
    */
   public List<Token> tokens() {
     List<String> follows = spec.primary() == null ? List.of() : List.of(spec.primary());

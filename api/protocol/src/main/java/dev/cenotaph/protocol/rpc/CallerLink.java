@@ -28,7 +28,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** A caller's connection to a frames port, from its one attempt to connect until it closes. */
+/** A client's connection to a frames port, from its single attempt to connect until it closes. */
 final class CallerLink extends FrameLink {
   /** Looking up a name blocks. A link does it once, so there is at most a thread for each. */
   private static final Executor LOOKUPS =

@@ -34,7 +34,10 @@ public final class Channels {
    */
   static final int CONNECT_TIMEOUT_MS = 3000;
 
-  /** For the same reason. A node's calls are all safe to repeat, which an app's writes are not. */
+  /**
+   * A node also reconnects when TCP has been resending for this long. Apps do not, because their
+   * writes are not safe to repeat.
+   */
   private static final int PEER_RESEND_MS = 3000;
 
   private Channels() {}

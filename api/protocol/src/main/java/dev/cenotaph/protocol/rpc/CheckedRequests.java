@@ -61,7 +61,7 @@ final class CheckedRequests<T> implements PrototypeMarshaller<T> {
   }
 
   static <Q> boolean isRefused(MethodDescriptor<Q, ?> method, Q request) {
-    // Only the very same object is the stand-in. An empty request is equal to it.
+    // Compares by identity, because a real empty request is equal to the stand-in.
     return method.getRequestMarshaller() instanceof CheckedRequests<?> checked
         && checked.refused == request;
   }

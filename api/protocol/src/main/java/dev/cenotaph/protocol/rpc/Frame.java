@@ -32,7 +32,7 @@ final class Frame {
 
   /** The order is the wire's numbering. */
   enum Kind {
-    /** The client's first. The code is the version, and the text its authorization. */
+    /** The client's first frame. Its code is the version, and its text the authorization. */
     HELLO,
     /** Sent back by the server. */
     PING,

@@ -33,8 +33,9 @@ final class FrameChannel extends ManagedChannel {
   }
 
   /**
-   * Chosen at first use. Threads are dealt in turn, and if idle channels took theirs too, an app
-   * that calls every Nth shard could find all its traffic on one.
+   * The network thread, which is chosen at first use. Threads are assigned round-robin, so if idle
+   * channels took one too, an app that calls every Nth shard could have all its traffic on one
+   * thread.
    */
   EventLoop loop() {
     return loop.get();

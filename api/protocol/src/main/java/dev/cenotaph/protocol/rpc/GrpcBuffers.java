@@ -31,7 +31,7 @@ final class GrpcBuffers {
 
   private static final Context.Key<Tracer> TRACER = Context.key("buffers");
 
-  /** This limit takes out what calls that ended early had been sent and never asked for. */
+  /** Caps the count, to discard bytes that were sent to calls that ended before reading them. */
   private static final long MOST_BYTES_PER_CALL = Limits.MESSAGE_BYTES + Channels.WINDOW_BYTES;
 
   /** More than HTTP/2 and TLS add to a call or a message, so that the count cannot drift up. */

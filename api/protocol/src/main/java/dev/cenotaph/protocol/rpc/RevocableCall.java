@@ -43,7 +43,9 @@ final class RevocableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     }
   }
 
-  /** So that a handler which sends while there is room stops. */
+  /**
+   * Reports a revoked call as not ready, so that a handler that sends while there is room stops.
+   */
   @Override
   public boolean isReady() {
     return !revoked && super.isReady();

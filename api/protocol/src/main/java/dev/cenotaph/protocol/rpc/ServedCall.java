@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's side of one call over frames. Its listener runs on the network thread. */
 final class ServedCall<Q, R> extends ServerCall<Q, R> {
-  /** Where gRPC reports a handler's failure too. */
+  /** This is java.util.logging, where gRPC also reports a handler's failure. */
   private static final Logger LOG = Logger.getLogger(ServedCall.class.getName());
 
   private final ServedLink link;
@@ -28,7 +28,7 @@ final class ServedCall<Q, R> extends ServerCall<Q, R> {
   private volatile boolean closed;
   private @Nullable R onlyReply;
 
-  // The network thread's.
+  // Used only on the network thread.
   private final Deque<Q> untaken = new ArrayDeque<>(1);
   private Listener<Q> listener = new Listener<>() {};
   private long wanted;

@@ -112,7 +112,7 @@ final class ServedLink extends FrameLink {
     countBuffers();
   }
 
-  /** A caller with no token gets no memory here. */
+  /** Only short frames are accepted until the caller has shown a token. */
   @Override
   int longestFrame() {
     if (greeted) {

@@ -30,7 +30,8 @@ final class Sockets {
   }
 
   /**
-   * Makes listening sockets, which show each socket they accept before anything is read from it.
+   * Makes listening sockets that pass each accepted socket to the callback before anything is read
+   * from it.
    */
   ChannelFactory<ServerChannel> listeners(BiConsumer<Channel, ClientConnection> accepted) {
     return () -> {
@@ -66,7 +67,8 @@ final class Sockets {
               @Override
               public void channelActive(ChannelHandlerContext context) {
                 context.fireChannelActive();
-                // From here, a close does not pass TLS or HTTP/2, which would wait for the caller.
+                // Closing at this point of the pipeline bypasses TLS and HTTP/2, which would wait
+                // for the caller.
                 connection.closeWith(context::close);
               }
 

@@ -44,7 +44,7 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
     FenceCopyReply copy = participant.fenceCopy(request.getAfter(), limit);
     boolean survey = request.equals(FenceCopyRequest.getDefaultInstance());
-    reply.onNext(survey ? copy.toBuilder().setRoll(grants.roll()).build() : copy);
+    reply.onNext(survey ? copy.toBuilder().setTokenList(grants.tokenList()).build() : copy);
     reply.onCompleted();
   }
 }

@@ -105,12 +105,17 @@ public final class Calls {
     return Splitter.on('-').splitToStream(text).mapToLong(Long::parseLong).toArray();
   }
 
-  /** RFC 3339 in UTC, or null for a time that has not come. */
+  /**
+   * Formats a time as RFC 3339 in UTC, or gives null for 0, which means that it has not happened.
+   */
   public static @Nullable String time(long epochMs) {
     return epochMs == 0 ? null : Instant.ofEpochMilli(epochMs).toString();
   }
 
-  /** Up to {@code limit} acts that follow a position: one subject's, or all if it is empty. */
+  /**
+   * Up to {@code limit} erasures and reopenings that follow a position: one subject's, or all if it
+   * is empty.
+   */
   public static List<Act> acts(Authority authority, String subject, long afterPosition, int limit) {
     if (subject.isEmpty()) {
       return await(authority.acts(afterPosition, limit));

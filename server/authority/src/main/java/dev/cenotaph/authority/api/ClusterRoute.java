@@ -6,7 +6,7 @@ import dev.cenotaph.http.Routes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Says how this node stands in the fence group. It asks no other node, so it always answers. */
+/** Reports this node's status in the fence group. It asks no other node, so it always answers. */
 public final class ClusterRoute implements Consumer<Routes> {
   private final String node;
   private final Group fence;

@@ -145,7 +145,10 @@ record ErasureFilter(
         : System.currentTimeMillis() - TimeUnit.SECONDS.toMillis(Long.parseLong(seconds));
   }
 
-  /** Empty if it is absent. One that cannot be read must not widen the list to everyone. */
+  /**
+   * The parameter's value, or the empty string if it is absent. One that cannot be read is
+   * rejected, because ignoring it would widen the list to everyone.
+   */
   private static String parameter(Context context, String name, String pattern, String what) {
     String text = Strings.nullToEmpty(context.queryParam(name));
     checkArgument(

@@ -8,7 +8,7 @@ import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.PartialCensus;
-import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -120,7 +120,7 @@ final class ErasureListing {
               view ->
                   stretch.stream()
                       .map(n -> view.controls().holds().request(n).orElseThrow().getDueAtMs())
-                      .filter(dueAtMs -> Terms.atRisk(dueAtMs, nowMs))
+                      .filter(dueAtMs -> RequestTerms.atRisk(dueAtMs, nowMs))
                       .count());
       left = left.minus(stretch);
     }
@@ -157,7 +157,7 @@ final class ErasureListing {
       boolean retained = !pending && catalog.isRetained(entry.id());
       State state = pending || retained ? State.PARTIAL : State.COMPLETE;
       if (filter.matches(
-          state, retained, entry.intent().getAtMs(), Terms.dueAtMs(entry.intent()))) {
+          state, retained, entry.intent().getAtMs(), RequestTerms.dueAtMs(entry.intent()))) {
         if (items.size() == wanted) {
           next = entry.id();
           break;
@@ -169,7 +169,7 @@ final class ErasureListing {
   }
 
   private static Item item(Entry entry, Catalog catalog) {
-    long dueAtMs = Terms.dueAtMs(entry.intent());
+    long dueAtMs = RequestTerms.dueAtMs(entry.intent());
     Erasure erasure = catalog.summary(entry);
     return new Item(
         Long.toString(entry.id()),

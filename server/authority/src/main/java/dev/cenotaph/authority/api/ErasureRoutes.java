@@ -6,7 +6,7 @@ import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.HoldBook;
-import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ErasureRoutes {
   private static final int ACKNOWLEDGED = 202;
 
-  /** Neither is 202, so that no client takes a held request for an acknowledged one. */
+  /** Neither status is 202, so that no client mistakes a held request for an acknowledged one. */
   private static final int HELD = 423;
 
   private static final int SOME_NOT_ERASED = 207;
@@ -149,14 +149,15 @@ final class ErasureRoutes {
     Bodies.write(context.status(202), Map.of("stores", erasure.pendingStores()));
   }
 
-  private static Terms terms(@Nullable String ticket, @Nullable String dueAt) {
-    return new Terms(
+  private static RequestTerms terms(@Nullable String ticket, @Nullable String dueAt) {
+    return new RequestTerms(
         Strings.nullToEmpty(ticket),
         Fields.epochMs("due_at", dueAt),
         ThreadLocalRandom.current().nextLong());
   }
 
-  private List<EraseResult> erase(Context context, List<SubjectChange> changes, Terms terms) {
+  private List<EraseResult> erase(
+      Context context, List<SubjectChange> changes, RequestTerms terms) {
     return Calls.await(authority.erase(changes, Routes.caller(context).name(), terms));
   }
 

@@ -3,7 +3,7 @@ package dev.cenotaph.authority.api;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.state.HoldBook;
-import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -67,7 +67,8 @@ record ErasureView(
     }
 
     boolean atRisk(long dueAtMs) {
-      return (this == PARTIAL || this == HELD) && Terms.atRisk(dueAtMs, System.currentTimeMillis());
+      return (this == PARTIAL || this == HELD)
+          && RequestTerms.atRisk(dueAtMs, System.currentTimeMillis());
     }
   }
 
@@ -104,7 +105,8 @@ record ErasureView(
 
   /** One that waits only for kept rows has done all that it may, and so is never late. */
   static boolean atRisk(Erasure erasure, Intent intent) {
-    return erasure.getPendingStoresCount() > 0 && State.PARTIAL.atRisk(Terms.dueAtMs(intent));
+    return erasure.getPendingStoresCount() > 0
+        && State.PARTIAL.atRisk(RequestTerms.dueAtMs(intent));
   }
 
   static long requestNumber(String requestId) {
@@ -130,7 +132,7 @@ record ErasureView(
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
         Strings.emptyToNull(intent.getTicket()),
-        Calls.time(Terms.dueAtMs(intent)),
+        Calls.time(RequestTerms.dueAtMs(intent)),
         atRisk(erasure, intent),
         intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),
         List.of(),

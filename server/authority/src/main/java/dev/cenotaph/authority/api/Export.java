@@ -60,7 +60,8 @@ final class Export implements Handler {
     }
     try {
       SubjectState before = Calls.await(authority.subject(subject));
-      // Before the first row leaves, so an export that cannot be audited does not happen.
+      // The export is audited before the first row is sent, so one that cannot be audited does not
+      // happen.
       String by = Routes.caller(context).name();
       Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
       context.contentType("application/x-ndjson");
@@ -106,7 +107,10 @@ final class Export implements Handler {
     } while (!cursor.isEmpty());
   }
 
-  /** An erasure hides the remaining rows, and a store's last page then looks like any other. */
+  /**
+   * Throws if the subject's generation changed during the export. An erasure hides the remaining
+   * rows, so the export would otherwise end early and look complete.
+   */
   private void requireUnchanged(SubjectState before) {
     SubjectState now = Calls.await(authority.subject(before.getSubject()));
     if (now.getGeneration() != before.getGeneration()) {
@@ -133,7 +137,8 @@ final class Export implements Handler {
   }
 
   /**
-   * The generator can only pull a value and a download pushes it, so it goes round the generator.
+   * The generator can only pull a value and a download pushes it, so the value bypasses the
+   * generator.
    */
   private static boolean streamValue(StoreClient store, Row row, JsonGenerator json)
       throws IOException, InterruptedException {

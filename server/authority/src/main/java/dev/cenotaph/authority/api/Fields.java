@@ -44,7 +44,7 @@ final class Fields {
     return given;
   }
 
-  /** 0 if there is none. */
+  /** Parses a time into epoch milliseconds, or gives 0 if none was given. */
   static long epochMs(String name, @Nullable String given) {
     if (given == null) {
       return 0;

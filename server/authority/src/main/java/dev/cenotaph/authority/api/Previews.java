@@ -105,7 +105,10 @@ final class Previews {
         : doubts(Lists.transform(asked, CompletableFuture::join), true);
   }
 
-  /** A typo is no less likely while one store is down. */
+  /**
+   * The warnings that an id may be mistyped. They are given even while a store is down, since a
+   * typo is just as likely then.
+   */
   private static List<String> doubts(Collection<Count> counts, boolean live) {
     List<String> warnings = new ArrayList<>();
     if (counts.stream().anyMatch(count -> count.rows == null)) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The stores in the registry: how each stands, and a way to read it with this node's token. */
+/** The stores in the registry: the status of each, and a way to read it with this node's token. */
 final class RegisteredStores {
   private final Authority authority;
   private final StoreDirectory directory;

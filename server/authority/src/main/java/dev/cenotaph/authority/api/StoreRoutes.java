@@ -97,7 +97,7 @@ final class StoreRoutes {
     StoreJoin join = Bodies.read(context, StoreJoin.class);
     StoreSpec spec = join.spec();
     for (NodeSpec node : join.nodes()) {
-      // This node will send its token there, and only TLS shows that a stranger is not listening.
+      // This node will send its token there, and only TLS proves who is listening.
       checkArgument(
           config.tls() != null
               || NodeConfig.isLoopback(HostAndPort.fromString(node.rpc()).getHost()),

@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. Nodes' own tokens are not shown, and cannot be revoked. */
 final class TokenRoutes {
-  /** The audit log names these as the authors of what no token did. */
+  /**
+   * Names that no token may have, because the audit log uses them as the author of actions that no
+   * token made.
+   */
   private static final Set<String> RESERVED = Set.of("configuration", "expiry", "recovery");
 
   private final Controls controls;
@@ -131,8 +134,9 @@ final class TokenRoutes {
   }
 
   private Stream<Token> all() {
-    TokenList roll = Calls.await(controls.read(view -> view.controls().saved().getRoll()));
-    return Grants.merge(configured, roll).stream()
+    TokenList tokenList =
+        Calls.await(controls.read(view -> view.controls().saved().getTokenList()));
+    return Grants.merge(configured, tokenList).stream()
         .filter(token -> !token.getRole().equals(Role.NODE.name()));
   }
 }

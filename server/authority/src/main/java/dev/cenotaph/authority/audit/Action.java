@@ -32,7 +32,10 @@ public record Action(StoredAction message) {
             .build());
   }
 
-  /** What a control did. Its time is part of its key, because a recovery may use a number again. */
+  /**
+   * The action for a control's event. Its time is part of its key, because a recovery may reuse an
+   * event's number.
+   */
   public static Action of(Event event) {
     StoredAction.Builder action =
         of(event.getType(), event.getBy())

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
   private final Path folder;
 
-  /** Whatever uses the table shares this lock, and whatever replaces it takes it alone. */
+  /**
+   * Users of the table hold this lock shared, and whatever replaces the table holds it exclusively.
+   */
   private final ReadWriteLock replacing = new ReentrantReadWriteLock();
 
   private @Nullable Open open;

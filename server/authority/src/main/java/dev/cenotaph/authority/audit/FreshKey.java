@@ -7,7 +7,9 @@ import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Signer;
 
-/** A new signing key, as the note that adds it together with its action. */
+/**
+ * A new signing key, as the audit group's note that both stores the key and audits its creation.
+ */
 public record FreshKey(Note note) {
   /** The note takes effect only if the cluster has had exactly {@code known} keys. */
   public static FreshKey after(int known, String by) {

@@ -30,17 +30,17 @@ import java.util.stream.Stream;
  */
 public final class Notes {
   private final Table table;
-  private final Shelf<StoredAction> actions;
-  private final Shelf<SigningKey> keys;
-  private final Shelf<Checkpoint> checkpoints;
-  private final Shelf<Acknowledgement> marks;
+  private final NumberedMessages<StoredAction> actions;
+  private final NumberedMessages<SigningKey> keys;
+  private final NumberedMessages<Checkpoint> checkpoints;
+  private final NumberedMessages<Acknowledgement> marks;
 
   Notes(Table table) {
     this.table = table;
-    actions = new Shelf<>(table, "A", StoredAction.parser());
-    keys = new Shelf<>(table, "K", SigningKey.parser());
-    checkpoints = new Shelf<>(table, "C", Checkpoint.parser());
-    marks = new Shelf<>(table, "M", Acknowledgement.parser());
+    actions = new NumberedMessages<>(table, "A", StoredAction.parser());
+    keys = new NumberedMessages<>(table, "K", SigningKey.parser());
+    checkpoints = new NumberedMessages<>(table, "C", Checkpoint.parser());
+    marks = new NumberedMessages<>(table, "M", Acknowledgement.parser());
   }
 
   /** Actions by position: one subject's, or all if it is empty. */
@@ -110,7 +110,7 @@ public final class Notes {
   private void add(NewCheckpoint change) {
     if (change.getCheckpoint().getNumber() == checkpoints.count() + 1) {
       for (Zone part : change.getZonesList()) {
-        Shelf<Zone> zones = zonesOf(part.getLog());
+        NumberedMessages<Zone> zones = zonesOf(part.getLog());
         zones.put(
             part.getNumber(), zones.get(part.getNumber()).map(z -> merge(z, part)).orElse(part));
       }
@@ -145,11 +145,11 @@ public final class Notes {
     return Stream.concat(some.stream(), more.stream()).distinct().toList();
   }
 
-  private Shelf<StoredAction> actionsOn(String subject) {
-    return new Shelf<>(table, "S" + subject + "\0", StoredAction.parser());
+  private NumberedMessages<StoredAction> actionsOn(String subject) {
+    return new NumberedMessages<>(table, "S" + subject + "\0", StoredAction.parser());
   }
 
-  private Shelf<Zone> zonesOf(int log) {
-    return new Shelf<>(table, "Z" + (char) log, Zone.parser());
+  private NumberedMessages<Zone> zonesOf(int log) {
+    return new NumberedMessages<>(table, "Z" + (char) log, Zone.parser());
   }
 }

@@ -64,7 +64,8 @@ final class Recorder {
     synchronized (this) {
       inFlight--;
       if (failure != null) {
-        // Those behind would each wait out a timeout of their own, long after their senders left.
+        // Fail the queued batches too. Otherwise each would wait out a timeout of its own, long
+        // after its sender had given up.
         merged.addAll(take(Long.MAX_VALUE));
       }
     }

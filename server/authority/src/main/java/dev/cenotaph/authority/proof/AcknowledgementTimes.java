@@ -49,11 +49,14 @@ final class AcknowledgementTimes {
     }
   }
 
-  /** Only for a position that the caller has seen a majority apply. Blocks. */
+  /**
+   * When a position was acknowledged. Call it only for a position that the caller has seen a
+   * majority apply. It blocks.
+   */
   long atMs(long position) {
     Acknowledgement seen = now(position);
     flush();
-    // The node that acknowledged it may be another, and about to say so.
+    // Another node may have acknowledged it, and be about to record the time.
     for (int waits = 0; waits < FLUSHES_AWAITED && stored(position).isEmpty(); waits++) {
       Uninterruptibles.sleepUninterruptibly(FLUSH_EVERY);
     }

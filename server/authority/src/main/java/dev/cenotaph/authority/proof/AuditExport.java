@@ -30,23 +30,23 @@ final class AuditExport implements Handler {
   private static final int MAX_AT_ONCE = 4;
   private static final int PIECE_ENTRIES = 5000;
 
-  /** Roughly the pieces that are rendered ahead. */
+  /** Roughly the size of the pieces that are rendered ahead of sending. */
   private static final int HELD_BYTES = 16 << 20;
 
   private record Header(
       String cluster, String by, @Nullable String at, Point after, long checkpoint, String hash) {}
 
   private final String clusterId;
-  private final Trail trail;
+  private final AuditTrail trail;
   private final Keys keys;
-  private final Notary notary;
+  private final Checkpointer checkpointer;
   private final Semaphore running = new Semaphore(MAX_AT_ONCE);
 
-  AuditExport(String clusterId, Trail trail, Keys keys, Notary notary) {
+  AuditExport(String clusterId, AuditTrail trail, Keys keys, Checkpointer checkpointer) {
     this.clusterId = clusterId;
     this.trail = trail;
     this.keys = keys;
-    this.notary = notary;
+    this.checkpointer = checkpointer;
   }
 
   @Override
@@ -78,13 +78,13 @@ final class AuditExport implements Handler {
     String by = Routes.caller(context).name();
     Action action = Action.of("audit_exported", by).with("after_checkpoint", start.getNumber());
     Calls.await(trail.audit().record(action));
-    Point end = Notary.pointOf(notary.seal());
+    Point end = Checkpointer.pointOf(checkpointer.seal());
     Header header =
         new Header(
             clusterId,
             by,
             Calls.time(action.message().getAtMs()),
-            Notary.pointOf(start),
+            Checkpointer.pointOf(start),
             end.checkpoint(),
             end.hash());
     byte[] signed =
@@ -92,7 +92,7 @@ final class AuditExport implements Handler {
     context.contentType("application/x-ndjson");
     OutputStream out = context.res().getOutputStream();
     writeLine(signed, out);
-    try (Pieces pieces = new Pieces(out)) {
+    try (ParallelRenderer pieces = new ParallelRenderer(out)) {
       for (Checkpoint at = start; at.getNumber() < end.checkpoint(); ) {
         at = addStretchAfter(at, pieces);
       }
@@ -100,7 +100,8 @@ final class AuditExport implements Handler {
     }
   }
 
-  private Checkpoint addStretchAfter(Checkpoint previous, Pieces pieces) throws IOException {
+  private Checkpoint addStretchAfter(Checkpoint previous, ParallelRenderer pieces)
+      throws IOException {
     Checkpoint next = checkpointAfter(previous.getNumber());
     for (Log log : Log.values()) {
       for (long at = log.sealedBy(previous); at < log.sealedBy(next); at += PIECE_ENTRIES) {

@@ -15,11 +15,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the audit trail. Each log keeps its own order, and times only interleave them. The
- * cursor holds a position in each, so a wrong clock can misplace an entry but cannot drop or repeat
- * one.
+ * Searches the audit trail. Each log keeps its own order, and timestamps decide only how the logs
+ * are interleaved. The cursor holds a position in each, so a wrong clock can misplace an entry but
+ * cannot drop or repeat one.
  */
-record AuditSearch(Trail trail) implements Handler {
+record AuditSearch(AuditTrail trail) implements Handler {
   @Override
   public void handle(Context context) {
     Calls.allowParameters(context, "subject", "store", "type", "since", "until", "cursor", "limit");

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what the certificate of an erasure that waits for no store states, as of now. */
-record Certifier(String clusterId, Trail trail, AcknowledgementTimes acknowledgements) {
+record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknowledgements) {
   private static final String BACKUPS_NOTE =
       "The backups listed may hold the subject's data until they expire. Nothing is claimed of"
           + " their contents, or of copies made outside the stores.";

@@ -9,9 +9,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 
-/**
- * What a search asks for. An empty name matches all. {@code untilMs} is the first time left out.
- */
+/** What a search asks for. An empty name matches all. {@code untilMs} is exclusive. */
 record Filter(String subject, String store, String type, long sinceMs, long untilMs) {
   static Filter of(Context context) {
     return new Filter(

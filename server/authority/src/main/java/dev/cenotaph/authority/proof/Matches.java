@@ -13,7 +13,7 @@ final class Matches {
   private static final int MAX_READS = 50;
   private static final int ZONES_PER_READ = 1_000;
 
-  private final Trail trail;
+  private final AuditTrail trail;
   private final Log log;
   private final Filter filter;
   private final int pageEntries;
@@ -22,7 +22,7 @@ final class Matches {
   private int reads;
   private boolean ended;
 
-  Matches(Trail trail, Log log, Filter filter, long after, int limit) {
+  Matches(AuditTrail trail, Log log, Filter filter, long after, int limit) {
     this.trail = trail;
     this.log = log;
     this.filter = filter;
@@ -65,14 +65,14 @@ final class Matches {
     }
     long before = readThrough;
     long sealed = log.sealedBy(trail.notes(Notes::lastCheckpoint));
-    long first = Zones.following(readThrough);
+    long first = ZoneMaps.following(readThrough);
     // A search with many matches stops at the first zone, so it reads no others.
     for (int limit : new int[] {1, ZONES_PER_READ}) {
       for (Zone zone : trail.notes(notes -> notes.zones(log.index, first, limit))) {
         if (filter.mayMatch(zone)) {
           return readThrough > before;
         }
-        long end = Math.min(sealed, (zone.getNumber() + 1) * Zones.ENTRIES);
+        long end = Math.min(sealed, (zone.getNumber() + 1) * ZoneMaps.ENTRIES);
         readThrough = Math.max(readThrough, end);
       }
     }

@@ -26,9 +26,9 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   private static final Duration SEAL_EVERY = Duration.ofSeconds(5);
 
   private final String clusterId;
-  private final Trail trail;
+  private final AuditTrail trail;
   private final Keys keys;
-  private final Notary notary;
+  private final Checkpointer checkpointer;
   private final AcknowledgementTimes acknowledgements;
   private final ScheduledExecutorService timer =
       Executors.newScheduledThreadPool(
@@ -36,9 +36,9 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
 
   public ProofApi(String clusterId, Authority authority, AuditLog audit) {
     this.clusterId = clusterId;
-    trail = new Trail(authority, audit);
+    trail = new AuditTrail(authority, audit);
     keys = new Keys(audit);
-    notary = new Notary(clusterId, trail, keys);
+    checkpointer = new Checkpointer(clusterId, trail, keys);
     acknowledgements = new AcknowledgementTimes(audit);
     authority.watchAcknowledgements(acknowledgements::acknowledged);
     repeat(AcknowledgementTimes.FLUSH_EVERY, acknowledgements::flush);
@@ -46,7 +46,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
         SEAL_EVERY,
         () -> {
           if (audit.leads()) {
-            notary.seal();
+            checkpointer.seal();
           }
         });
   }
@@ -55,7 +55,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   public void accept(Routes routes) {
     Role[] readers = {Role.OPERATOR, Role.AUDITOR};
     routes.get("/v1/audit", Calls.paged(new AuditSearch(trail)), readers);
-    routes.get("/v1/audit/export", new AuditExport(clusterId, trail, keys, notary), readers);
+    routes.get("/v1/audit/export", new AuditExport(clusterId, trail, keys, checkpointer), readers);
     routes.get("/v1/audit/checkpoint", this::checkpoint, readers);
     routes.get("/v1/public-key", this::publicKey, readers);
     routes.post("/v1/public-key/rotate", this::rotate, Role.OPERATOR);
@@ -68,7 +68,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   private void checkpoint(Context context) {
     context
         .contentType(ContentType.APPLICATION_JSON)
-        .result(notary.seal().getSigned().toStringUtf8() + "\n");
+        .result(checkpointer.seal().getSigned().toStringUtf8() + "\n");
   }
 
   private void publicKey(Context context) {

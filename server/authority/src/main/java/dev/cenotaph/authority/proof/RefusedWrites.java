@@ -47,7 +47,10 @@ record RefusedWrites(
     return new RefusedWrites(count, replayed, byStore, Calls.time(lastAtMs), true);
   }
 
-  /** Any write while this tombstone stood, and later ones at a generation that it ended. */
+  /**
+   * Whether the erasure caused this refusal: any write while its tombstone stood, or a later one at
+   * a generation that it ended.
+   */
   private static boolean isOwedTo(Refusal refusal, long tombstone) {
     long observed = refusal.getObservedGeneration();
     return refusal.getExpectedGeneration() == tombstone

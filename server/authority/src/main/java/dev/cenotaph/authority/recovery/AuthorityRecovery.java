@@ -37,11 +37,15 @@ import org.jspecify.annotations.Nullable;
  * is safe, and so is beginning again.
  */
 public final class AuthorityRecovery implements Closeable {
-  /** More terms, entries or revisions than a lost node can be ahead of the survivors. */
+  /**
+   * How far a recovery advances terms, indexes and revisions. It is more than any lost node can be
+   * ahead of the survivors.
+   */
   private static final long LEAP = 1L << 40;
 
   /**
-   * A leap's worth every 12 days, so that a recovery also outranks one that it knows nothing of.
+   * The numbers also rise with the clock, by one LEAP every 12 days, so that a recovery outranks an
+   * earlier one that it knows nothing of.
    */
   private static final long NUMBERS_PER_MS = 1000;
 
@@ -55,11 +59,11 @@ public final class AuthorityRecovery implements Closeable {
       String by, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled) {}
 
   private record Prepared(
-      Witnesses.Survey survey, Image state, Image audit, LogPosition position) {}
+      RecoveryPeers.Survey survey, Image state, Image audit, LogPosition position) {}
 
   private final NodeConfig config;
   private final Order order;
-  private final Witnesses witnesses;
+  private final RecoveryPeers peers;
   private final Closer onDisk = Closer.create();
   private @Nullable Prepared prepared;
 
@@ -68,23 +72,23 @@ public final class AuthorityRecovery implements Closeable {
     checkArgument(!order.lost.contains(config.name()), "%s cannot be lost", config.name());
     this.config = config;
     this.order = order;
-    witnesses = new Witnesses(config, order.lost);
+    peers = new RecoveryPeers(config, order.lost);
   }
 
   /** Runs every check, and builds the new state aside. */
   public Report prepare() throws IOException {
     onDisk.register(NodeLock.acquire(config));
-    Witnesses.Survey survey = witnesses.survey();
+    RecoveryPeers.Survey survey = peers.survey();
     Images images = onDisk.register(new Images(config));
     images.addOwnDisk();
-    survey.members().keySet().forEach(member -> images.addSurvivor(member, witnesses));
+    survey.members().keySet().forEach(member -> images.addSurvivor(member, peers));
     Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
     if (images.all().stream().noneMatch(this::followed)) {
       images.addEmpty();
     }
     List<Chain> copies = ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores()));
-    SurvivingTokens rolls = new SurvivingTokens(config, images.all(), survey.stores());
-    Map<String, Integer> stores = storesInService(images.all(), rolls);
+    SurvivingTokens survivingTokens = new SurvivingTokens(config, images.all(), survey.stores());
+    Map<String, Integer> stores = storesInService(images.all(), survivingTokens);
     checkNames(stores, copies);
     List<Image> candidates = images.all().stream().filter(this::followed).toList();
     Image state =
@@ -99,7 +103,7 @@ public final class AuthorityRecovery implements Closeable {
     registerForgotten(state, stores);
     Chain longest = mergeFences(state, copies);
     beginEra(state, survey, Recover.newBuilder().setRevision(number));
-    rolls.revokeAgain(state, order.by);
+    survivingTokens.revokeAgain(state, order.by);
     Report report =
         new Report(
             state.name(),
@@ -114,10 +118,10 @@ public final class AuthorityRecovery implements Closeable {
     return report;
   }
 
-  /** Makes the prepared state the node's, and lets go of its folders. */
+  /** Makes the prepared state the node's, and unlocks its folders. */
   public void commit() throws IOException {
     Prepared ready = prepared();
-    if (!witnesses.survey().sameAs(ready.survey)) {
+    if (!peers.survey().sameAs(ready.survey)) {
       throw new RecoveryRefusedException("a node restarted or took a fence meanwhile; try again");
     }
     // The audit log goes first, so that no crash can leave a recovery without its record.
@@ -127,13 +131,14 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /**
-   * Lets the node, once started, and the surveyed ones through their gates without a word from the
-   * lost. None has taken part in anything since the new state began, so none has forgotten any.
+   * Lets this node, once started, and the surveyed nodes pass their start-up gates without hearing
+   * from the lost nodes. That is safe because none has taken part in Raft since the new state
+   * began, so none can have forgotten an entry or a vote.
    */
   public void admit() {
     Prepared ready = prepared();
-    witnesses.admit(config.name(), witnesses.awaitOwnBoot(), ready.position);
-    ready.survey.members().forEach((name, boot) -> witnesses.admit(name, boot, ready.position));
+    peers.admit(config.name(), peers.awaitOwnBoot(), ready.position);
+    ready.survey.members().forEach((name, boot) -> peers.admit(name, boot, ready.position));
   }
 
   private boolean followed(Chain copy) {
@@ -144,9 +149,10 @@ public final class AuthorityRecovery implements Closeable {
    * The shards of each store that is configured, or that any survivor knows of and none knows to be
    * retired. One that joined after a backup may be known only by its nodes' tokens.
    */
-  private Map<String, Integer> storesInService(List<Image> images, SurvivingTokens rolls) {
+  private Map<String, Integer> storesInService(
+      List<Image> images, SurvivingTokens survivingTokens) {
     Map<String, Integer> shards = new LinkedHashMap<>();
-    rolls
+    survivingTokens
         .newcomers()
         .forEach(node -> shards.merge(node.substring(0, node.lastIndexOf('-')), 1, Integer::sum));
     List<StoreStatus> registered =
@@ -157,7 +163,7 @@ public final class AuthorityRecovery implements Closeable {
     return shards;
   }
 
-  /** Nodes that the configuration lacks hold fences too. */
+  /** Nodes that are missing from the configuration may hold fences too. */
   private void checkNames(Map<String, Integer> stores, List<Chain> copies) {
     Set<String> known = new HashSet<>();
     config.cluster().nodes().stream().map(NodeSpec::name).forEach(known::add);
@@ -178,7 +184,7 @@ public final class AuthorityRecovery implements Closeable {
     RecoveryRefusedException.throwIfAny(problems);
   }
 
-  /** Returns the copy that went furthest. */
+  /** Merges the copies of the fence log into the state, and returns the longest. */
   private Chain mergeFences(Image state, List<Chain> copies) {
     Chain longest = Merge.longest(copies.stream().filter(this::followed).toList());
     Merge.extend(state, longest);
@@ -188,7 +194,10 @@ public final class AuthorityRecovery implements Closeable {
     return longest;
   }
 
-  /** Before any fence is added: an erasure that precedes every store would be complete at once. */
+  /**
+   * Registers the stores that the state has forgotten. This comes before any fence is added,
+   * because an erasure that precedes every store would be complete at once.
+   */
   private void registerForgotten(Image state, Map<String, Integer> stores) {
     Map<String, Integer> shards = new LinkedHashMap<>(stores);
     state.view().stores().forEach(store -> shards.remove(store.name()));
@@ -200,7 +209,7 @@ public final class AuthorityRecovery implements Closeable {
                     .setRegister(Register.newBuilder().setStore(store).setShards(count))));
   }
 
-  private void beginEra(Image state, Witnesses.Survey survey, Recover.Builder recover) {
+  private void beginEra(Image state, RecoveryPeers.Survey survey, Recover.Builder recover) {
     for (StoreSpec store : config.cluster().stores()) {
       if (store.lease() != null) {
         int leaseMs = Math.toIntExact(store.lease().length().toMillis());
@@ -223,7 +232,7 @@ public final class AuthorityRecovery implements Closeable {
 
   @Override
   public void close() throws IOException {
-    witnesses.close();
+    peers.close();
     onDisk.close();
   }
 }

@@ -41,7 +41,7 @@ public final class BackupRoute implements Consumer<Routes> {
   }
 
   private synchronized Backup take(String by) throws IOException {
-    // The time comes first, so the backup holds all that was acknowledged by then.
+    // The time is read first, so the backup holds all that was acknowledged by that time.
     Archive.Manifest manifest = Archive.Manifest.now(config);
     catchUp(replication.fence());
     catchUp(replication.audit());

@@ -13,7 +13,7 @@ interface Chain {
 
   LogHead head();
 
-  /** Only up to the head. */
+  /** The head as of a position, which must not be beyond the current head. */
   LogHead headAt(long position);
 
   /** At least one, and at most {@code limit}, of the entries after a position below the head. */

@@ -75,7 +75,9 @@ final class Image implements Chain, Closeable {
     audit.apply(0, action.command());
   }
 
-  /** The state's own key may have been replaced since, because it was in other hands. */
+  /**
+   * Adds a new signing key, because the state's own may since have been compromised and replaced.
+   */
   void replaceKey(String by) {
     audit.apply(0, FreshKey.after(audit.look(state -> state.notes().keys().size()), by).command());
   }

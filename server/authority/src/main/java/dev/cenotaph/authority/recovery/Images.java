@@ -40,12 +40,12 @@ final class Images implements Closeable {
         });
   }
 
-  void addSurvivor(String member, Witnesses witnesses) {
+  void addSurvivor(String member, RecoveryPeers peers) {
     add(
         member,
         () -> {
           Path archive = work.resolve(member + ".zip");
-          witnesses.fetch(member, Files.newOutputStream(archive));
+          peers.fetch(member, Files.newOutputStream(archive));
           unpack(member, archive);
           Files.delete(archive);
           return raft(member);
@@ -59,7 +59,7 @@ final class Images implements Closeable {
     return takenAtMs;
   }
 
-  /** For when every other image is overruled. */
+  /** Adds an empty image, for use when every other image is overruled. */
   void addEmpty() {
     add("nothing", () -> raft("nothing"));
   }

@@ -20,7 +20,7 @@ final class Merge {
 
   private Merge() {}
 
-  /** The longest of the copies. Refuses unless every other is a beginning of it. */
+  /** The longest of the copies. It refuses unless every other copy is a prefix of it. */
   static Chain longest(List<Chain> copies) {
     Chain longest = Collections.max(copies, comparingLong(Chain::length));
     List<String> problems = new ArrayList<>();
@@ -49,8 +49,9 @@ final class Merge {
   }
 
   /**
-   * Erases anew each subject that another history erased after the two parted, and did not reopen,
-   * unless it is erased here too. That history's positions are given up, but not its tombstones.
+   * Takes over the erasures of an overruled copy. Each subject that it erased after the two logs
+   * diverged, and did not reopen, is erased again here unless it already is. The copy's positions
+   * are lost, but its tombstones are not.
    */
   static void eraseAgain(Image image, Chain overruled, long shared) {
     Map<String, Long> generations = new LinkedHashMap<>();

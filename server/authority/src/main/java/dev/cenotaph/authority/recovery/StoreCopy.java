@@ -45,7 +45,7 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
 
   private static FenceCopyReply call(Channel channel, long after, int limit) {
     return FenceCopyGrpc.newBlockingStub(channel)
-        .withDeadlineAfter(Witnesses.PATIENCE)
+        .withDeadlineAfter(RecoveryPeers.PATIENCE)
         .read(FenceCopyRequest.newBuilder().setAfter(after).setMaxFences(limit).build());
   }
 }

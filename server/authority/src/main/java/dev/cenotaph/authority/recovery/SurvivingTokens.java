@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What all surviving copies of the roll of tokens say together. It may only take away: a token that
- * the recovered state lacks is not brought back, since any store could have made it up.
+ * The merge of all surviving copies of the token list. It can only revoke: a token that the
+ * recovered state lacks is not brought back, since any store could have made it up.
  */
 final class SurvivingTokens {
   private final List<Token> configured;
@@ -26,9 +26,9 @@ final class SurvivingTokens {
   SurvivingTokens(NodeConfig config, List<Image> images, List<StoreCopy> stores) {
     configured = config.grants().stream().map(Grant::toMessage).toList();
     Grants all = SavedTokens.load(config);
-    images.forEach(image -> all.learn(roll(image)));
-    stores.forEach(store -> all.learn(store.status().getRoll()));
-    heard = all.roll().getTokensList();
+    images.forEach(image -> all.learn(tokenList(image)));
+    stores.forEach(store -> all.learn(store.status().getTokenList()));
+    heard = all.tokenList().getTokensList();
   }
 
   /** The nodes of the stores that joined the running cluster, each of which brought a token. */
@@ -43,7 +43,7 @@ final class SurvivingTokens {
             .filter(token -> token.getRevokedIn() != 0)
             .map(Token::getSha256)
             .collect(toSet());
-    List<Token> known = Grants.merge(configured, roll(state));
+    List<Token> known = Grants.merge(configured, tokenList(state));
     if (known.stream()
         .noneMatch(
             token ->
@@ -67,8 +67,8 @@ final class SurvivingTokens {
     }
   }
 
-  private static TokenList roll(Image image) {
-    return image.view().controls().saved().getRoll();
+  private static TokenList tokenList(Image image) {
+    return image.view().controls().saved().getTokenList();
   }
 
   private static boolean is(Role role, Token token) {

@@ -52,7 +52,10 @@ final class Appender extends GrpcLogAppender {
     }
   }
 
-  /** Ratis's loses a signal that comes just before the wait, which then lasts a heartbeat. */
+  /**
+   * A signal that is remembered. Ratis's own is lost if it comes just before the wait, which then
+   * lasts a whole heartbeat.
+   */
   private static final class KeptSignal extends AwaitForSignal {
     private final Semaphore signals = new Semaphore(0);
 
@@ -142,7 +145,10 @@ final class Appender extends GrpcLogAppender {
         : super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
   }
 
-  /** The match index alone still counts what an emptied follower has lost. */
+  /**
+   * How far the follower has got. The match index alone would still count entries that a follower
+   * with an emptied disk has lost.
+   */
   private long reached() {
     FollowerInfo follower = getFollower();
     return Math.max(

@@ -31,12 +31,12 @@ final class Member implements Group, AutoCloseable {
   private static final int TICK_MS = 25;
   private static final int REDIAL_S = 2;
 
-  private final Seat seat;
+  private final MemberConfig memberConfig;
   private final Machine machine;
   private final Peers peers;
   private final StartupGate gate;
   private final long bootId = new SecureRandom().nextLong();
-  private final Applied applied = new Applied();
+  private final AppliedIndex applied = new AppliedIndex();
   private final CommandBudget appends = new CommandBudget();
   private final Submissions submissions = new Submissions(this::leader, this::commitAt);
   private final ReadIndex readIndex = new ReadIndex(this::pollEveryMember);
@@ -44,7 +44,7 @@ final class Member implements Group, AutoCloseable {
   /** Makes the calls into Ratis that can block. */
   private final ExecutorService appender;
 
-  /** Has a second thread since redialling can block. */
+  /** This has two threads, because redialling can block one. */
   private final ScheduledExecutorService timer;
 
   private volatile @Nullable RatisServer server;
@@ -53,19 +53,19 @@ final class Member implements Group, AutoCloseable {
   private volatile boolean leaderSeen;
   private volatile boolean closing;
 
-  Member(Seat seat, Machine machine) {
-    this.seat = seat;
+  Member(MemberConfig memberConfig, Machine machine) {
+    this.memberConfig = memberConfig;
     this.machine = machine;
-    peers = new Peers(seat);
-    gate = new StartupGate(seat.others());
-    appender = Executors.newSingleThreadExecutor(threads(seat.group() + "-append"));
-    timer = Executors.newScheduledThreadPool(2, threads(seat.group() + "-timer-%d"));
+    peers = new Peers(memberConfig);
+    gate = new StartupGate(memberConfig.others());
+    appender = Executors.newSingleThreadExecutor(threads(memberConfig.group() + "-append"));
+    timer = Executors.newScheduledThreadPool(2, threads(memberConfig.group() + "-timer-%d"));
   }
 
   void start() throws IOException {
-    RatisServer started = RatisServer.start(seat, machine, gate, applied);
+    RatisServer started = RatisServer.start(memberConfig, machine, gate, applied);
     server = started;
-    StartupDriver polling = new StartupDriver(seat, gate, started, peers, bootId);
+    StartupDriver polling = new StartupDriver(memberConfig, gate, started, peers, bootId);
     startup = polling;
     every(TICK_MS, () -> tick(started, polling));
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
@@ -108,7 +108,7 @@ final class Member implements Group, AutoCloseable {
   }
 
   void saveTo(Path raft) throws IOException {
-    requireNonNull(server).saveTo(raft.resolve(seat.group()));
+    requireNonNull(server).saveTo(raft.resolve(memberConfig.group()));
   }
 
   CompletableFuture<ByteString> commitHere(ByteString command) {
@@ -168,7 +168,7 @@ final class Member implements Group, AutoCloseable {
   }
 
   private CompletableFuture<ByteString> commitAt(String leader, ByteString command) {
-    return leader.equals(seat.config().name())
+    return leader.equals(memberConfig.config().name())
         ? commitHere(command)
         : peers.commit(leader, command);
   }
@@ -201,7 +201,7 @@ final class Member implements Group, AutoCloseable {
             step.run();
           } catch (IOException | RuntimeException | Error e) {
             if (!closing) {
-              Fatal.halt("The " + seat.group() + " group has failed", e);
+              Fatal.halt("The " + memberConfig.group() + " group has failed", e);
             }
           }
         },

@@ -31,14 +31,15 @@ final class Peers implements AutoCloseable {
   private final String group;
   private final Map<String, Peer> peers;
 
-  Peers(Seat seat) {
-    group = seat.group();
+  Peers(MemberConfig memberConfig) {
+    group = memberConfig.group();
     peers =
         Maps.toMap(
-            seat.others(),
+            memberConfig.others(),
             name ->
                 new Peer(
-                    Channels.peer(seat.config(), seat.config().cluster().node(name).rpc()),
+                    Channels.peer(
+                        memberConfig.config(), memberConfig.config().cluster().node(name).rpc()),
                     new Semaphore(POLLS_PER_MEMBER)));
   }
 

@@ -35,26 +35,27 @@ final class RatisMachine extends BaseStateMachine {
   private static final Duration WHILE_SYNCING = Duration.ofMillis(1);
 
   private final Machine machine;
-  private final Seat seat;
+  private final MemberConfig memberConfig;
   private final Snapshots snapshots;
   private final Retention retention = new Retention();
   private final LogFolder logFolder;
-  private final Applied applied;
+  private final AppliedIndex applied;
   private final List<Runnable> commitWatchers = new CopyOnWriteArrayList<>();
   private volatile boolean installing;
   private volatile boolean closing;
 
-  // Only the thread that applies touches these, once it has started.
+  // After the start, only the thread that applies commands uses these fields.
   private long purgedThrough;
   private long commandsSinceSnapshot;
   private long bytesSinceSnapshot;
 
-  RatisMachine(Seat seat, Machine machine, LogFolder logFolder, Applied applied) {
-    this.seat = seat;
+  RatisMachine(
+      MemberConfig memberConfig, Machine machine, LogFolder logFolder, AppliedIndex applied) {
+    this.memberConfig = memberConfig;
     this.machine = machine;
     this.logFolder = logFolder;
     this.applied = applied;
-    snapshots = new Snapshots(seat.folder());
+    snapshots = new Snapshots(memberConfig.folder());
   }
 
   /** Ratis shades protobuf, so bytes change type on the way in and out. */
@@ -69,7 +70,7 @@ final class RatisMachine extends BaseStateMachine {
   }
 
   /**
-   * Spends the member's vote in its present term on itself, if it has cast none. Ratis loads "no
+   * Makes the member vote for itself in its present term, if it has not voted. Ratis loads "no
    * vote" as a vote for a nameless member, which {@link RatisServer#followFrom} could not name.
    */
   @Override
@@ -131,8 +132,8 @@ final class RatisMachine extends BaseStateMachine {
   @Override
   public synchronized long takeSnapshot() {
     if (installing
-        || (commandsSinceSnapshot < seat.snapshots().commands()
-            && bytesSinceSnapshot < seat.snapshots().bytes())) {
+        || (commandsSinceSnapshot < memberConfig.snapshots().commands()
+            && bytesSinceSnapshot < memberConfig.snapshots().bytes())) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     orHalt("take a snapshot", this::snapshotAndPrune);
@@ -152,7 +153,8 @@ final class RatisMachine extends BaseStateMachine {
   /** Saves the state, between two commands, in the layout of a group's folder. */
   synchronized void saveTo(Path folder) throws IOException {
     if (installing) {
-      throw new IOException("The " + seat.group() + " group is loading a snapshot; try again");
+      throw new IOException(
+          "The " + memberConfig.group() + " group is loading a snapshot; try again");
     }
     new Snapshots(folder).replace(machine, applied.position());
   }
@@ -177,7 +179,10 @@ final class RatisMachine extends BaseStateMachine {
   public void reinitialize() {
     orHalt("load the leader's snapshot", this::load);
     installing = false;
-    LOG.info("The {} group loaded the leader's snapshot at {}", seat.group(), applied.position());
+    LOG.info(
+        "The {} group loaded the leader's snapshot at {}",
+        memberConfig.group(),
+        applied.position());
   }
 
   @Override
@@ -210,7 +215,7 @@ final class RatisMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
-    LOG.info("{} leads the {} group", leader, seat.group());
+    LOG.info("{} leads the {} group", leader, memberConfig.group());
   }
 
   @Override
@@ -225,7 +230,7 @@ final class RatisMachine extends BaseStateMachine {
 
   void halt(String step, Throwable cause) {
     if (!closing) {
-      Fatal.halt("The " + seat.group() + " group cannot " + step, cause);
+      Fatal.halt("The " + memberConfig.group() + " group cannot " + step, cause);
     }
   }
 

@@ -33,7 +33,10 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
 
-/** One group's running Ratis server. It starts unable to stand for election. */
+/**
+ * One group's running Ratis server. It cannot stand for election until the start-up gate allows
+ * that.
+ */
 final class RatisServer implements AutoCloseable {
   private static final int FORMAT = 1;
 
@@ -52,29 +55,32 @@ final class RatisServer implements AutoCloseable {
     division = server.getDivision(groupId);
   }
 
-  static RatisServer start(Seat seat, Machine state, StartupGate gate, Applied applied)
+  static RatisServer start(
+      MemberConfig memberConfig, Machine state, StartupGate gate, AppliedIndex applied)
       throws IOException {
-    checkPort(seat);
+    checkPort(memberConfig);
     UUID id =
-        UUID.nameUUIDFromBytes((seat.config().cluster().id() + "/" + seat.group()).getBytes(UTF_8));
-    Path storage = claimFolder(seat).resolve("log");
+        UUID.nameUUIDFromBytes(
+            (memberConfig.config().cluster().id() + "/" + memberConfig.group()).getBytes(UTF_8));
+    Path storage = claimFolder(memberConfig).resolve("log");
     Path segments = storage.resolve(id.toString()).resolve("current");
     DurableFiles.createFolder(segments);
     LogFolder logFolder = new LogFolder(segments);
-    RatisMachine machine = new RatisMachine(seat, state, logFolder, applied);
+    RatisMachine machine = new RatisMachine(memberConfig, state, logFolder, applied);
     machine.load();
-    new RaftLogFiles(seat.folder()).mend(applied.position());
+    new RaftLogFiles(memberConfig.folder()).mend(applied.position());
     RaftGroupId groupId = RaftGroupId.valueOf(id);
     RaftServer server =
         RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(seat.config().name()))
-            .setGroup(RaftGroup.valueOf(groupId, members(seat)))
+            .setServerId(RaftPeerId.valueOf(memberConfig.config().name()))
+            .setGroup(RaftGroup.valueOf(groupId, members(memberConfig)))
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisSettings.properties(seat, storage))
+            .setProperties(RatisSettings.properties(memberConfig, storage))
             .setParameters(
                 RatisSettings.parameters(
-                    seat, new RaftDoor(seat.others(), gate, machine, logFolder)))
+                    memberConfig,
+                    new RaftPortGuard(memberConfig.others(), gate, machine, logFolder)))
             .build();
     server.start();
     // Ratis makes the folder anew when it formats it.
@@ -87,36 +93,41 @@ final class RatisServer implements AutoCloseable {
     return started;
   }
 
-  /** Ratis would end the process with a stack trace. */
-  private static void checkPort(Seat seat) throws IOException {
-    InetAddress bind = InetAddress.getByName(seat.config().bind());
-    int port = RatisSettings.port(seat);
+  /** Checks that the port is free first, because Ratis would end the process with a stack trace. */
+  private static void checkPort(MemberConfig memberConfig) throws IOException {
+    InetAddress bind = InetAddress.getByName(memberConfig.config().bind());
+    int port = RatisSettings.port(memberConfig);
     try (ServerSocket probe = new ServerSocket()) {
       probe.bind(new InetSocketAddress(bind, port));
     } catch (IOException e) {
       throw new IOException(
-          "Cannot listen on " + seat.config().bind() + ":" + port + "; is the port in use?", e);
+          "Cannot listen on " + memberConfig.config().bind() + ":" + port + "; is the port in use?",
+          e);
     }
   }
 
-  static Path claimFolder(Seat seat) throws IOException {
-    Path stamp = seat.folder().resolve("format");
-    String expected = "format " + FORMAT + " of cluster " + seat.config().cluster().id();
+  static Path claimFolder(MemberConfig memberConfig) throws IOException {
+    Path stamp = memberConfig.folder().resolve("format");
+    String expected = "format " + FORMAT + " of cluster " + memberConfig.config().cluster().id();
     if (!Files.exists(stamp)) {
-      DurableFiles.createFolder(seat.folder());
+      DurableFiles.createFolder(memberConfig.folder());
       DurableFiles.replace(stamp, expected.getBytes(UTF_8));
     }
     String found = Files.readString(stamp);
     if (!found.equals(expected)) {
-      throw new IOException(seat.folder() + " holds " + found + ", not " + expected);
+      throw new IOException(memberConfig.folder() + " holds " + found + ", not " + expected);
     }
-    return seat.folder();
+    return memberConfig.folder();
   }
 
-  private static List<RaftPeer> members(Seat seat) {
-    return seat.config().cluster().authority().stream()
+  private static List<RaftPeer> members(MemberConfig memberConfig) {
+    return memberConfig.config().cluster().authority().stream()
         .map(
-            node -> RaftPeer.newBuilder().setId(node.name()).setAddress(seat.address(node)).build())
+            node ->
+                RaftPeer.newBuilder()
+                    .setId(node.name())
+                    .setAddress(memberConfig.address(node))
+                    .build())
         .toList();
   }
 

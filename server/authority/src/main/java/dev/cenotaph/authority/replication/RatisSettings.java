@@ -34,36 +34,37 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static int port(Seat seat) {
-    return HostAndPort.fromString(seat.address(seat.config().self())).getPort();
+  static int port(MemberConfig memberConfig) {
+    return HostAndPort.fromString(memberConfig.address(memberConfig.config().self())).getPort();
   }
 
-  static RaftProperties properties(Seat seat, Path storage) {
+  static RaftProperties properties(MemberConfig memberConfig, Path storage) {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
-    network(properties, seat);
+    network(properties, memberConfig);
     elections(properties);
     log(properties);
     return properties;
   }
 
-  static Parameters parameters(Seat seat, ServerInterceptor door) throws IOException {
+  static Parameters parameters(MemberConfig memberConfig, ServerInterceptor door)
+      throws IOException {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, types) ->
             new RaftSockets(Capacity.ofProcess().connections()).addTo(builder).intercept(door));
-    Tls tls = seat.config().tls();
+    Tls tls = memberConfig.config().tls();
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, mutual(tls));
     }
     return parameters;
   }
 
-  private static void network(RaftProperties properties, Seat seat) {
+  private static void network(RaftProperties properties, MemberConfig memberConfig) {
     RaftConfigKeys.Rpc.setType(properties, new RatisTransport());
-    GrpcConfigKeys.Server.setHost(properties, seat.config().bind());
-    GrpcConfigKeys.Server.setPort(properties, port(seat));
+    GrpcConfigKeys.Server.setHost(properties, memberConfig.config().bind());
+    GrpcConfigKeys.Server.setPort(properties, port(memberConfig));
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));
     GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf(ENTRY_BYTES + (2 << 20)));
     // By default a member that was down for a while waits up to five seconds to hear again.
@@ -103,7 +104,8 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
     RaftServerConfigKeys.Write.setElementLimit(properties, CommandBudget.COMMANDS);
-    // It holds every answer, and no request here is ever sent twice under one id.
+    // The retry cache would hold every answer, and is useless here because no request is sent twice
+    // under one id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.valueOf(1, SECONDS));
   }
 

@@ -1,6 +1,6 @@
 package dev.cenotaph.authority.replication;
 
-import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import dev.cenotaph.protocol.config.NodeConfig;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -22,10 +22,11 @@ public final class Replication implements AutoCloseable {
   }
 
   Replication(NodeConfig config, Machine fence, Machine audit, SnapshotInterval snapshots) {
-    this.fence = new Member(new Seat(config, FENCE, 0, snapshots), fence);
-    this.audit = new Member(new Seat(config, AUDIT, 1, snapshots), audit);
+    this.fence = new Member(new MemberConfig(config, FENCE, 0, snapshots), fence);
+    this.audit = new Member(new MemberConfig(config, AUDIT, 1, snapshots), audit);
     service =
-        new MembersService(Seat.othersOf(config), Map.of(FENCE, this.fence, AUDIT, this.audit));
+        new MembersService(
+            MemberConfig.othersOf(config), Map.of(FENCE, this.fence, AUDIT, this.audit));
   }
 
   /** Holds a folder for each group, and so all that the node must not lose. */

@@ -18,7 +18,9 @@ import java.util.function.LongSupplier;
  * would start again for as long as the load lasted.
  */
 final class Retention {
-  /** The log that may be kept for a follower, if twice the snapshot's size is not more. */
+  /**
+   * A follower may have this much log kept for it, or twice the snapshot's size if that is more.
+   */
   static final long LEAST_ALLOWANCE_BYTES = 1L << 30;
 
   /**
@@ -59,7 +61,8 @@ final class Retention {
     long previous = bytesBefore.lastKey();
     long total = bytesBefore.lastEntry().getValue() + commandBytes;
     bytesBefore.put(index, total);
-    // Beyond this, another snapshot is the shorter way, or the follower is dead.
+    // Beyond this, sending a new snapshot is quicker than sending the log, or else the follower is
+    // dead.
     long allowance = Math.max(LEAST_ALLOWANCE_BYTES, 2 * snapshotBytes);
     Set<Long> needed = new HashSet<>(Set.of(previous));
     for (var each = laggards.values().iterator(); each.hasNext(); ) {

@@ -20,7 +20,7 @@ final class StartupDriver {
   private static final int STEPS_PER_POLL = 3;
   private static final int STEPS_PER_WARNING = 400;
 
-  private final Seat seat;
+  private final MemberConfig memberConfig;
   private final StartupGate gate;
   private final RatisServer server;
   private final Peers peers;
@@ -31,9 +31,10 @@ final class StartupDriver {
   private long steps;
   private boolean standing;
 
-  StartupDriver(Seat seat, StartupGate gate, RatisServer server, Peers peers, long bootId) {
+  StartupDriver(
+      MemberConfig memberConfig, StartupGate gate, RatisServer server, Peers peers, long bootId) {
     this.bootId = bootId;
-    this.seat = seat;
+    this.memberConfig = memberConfig;
     this.gate = gate;
     this.server = server;
     this.peers = peers;
@@ -50,7 +51,8 @@ final class StartupDriver {
     if (floor != null) {
       server.followFrom(floor.term());
       gate.adopt(floor);
-      LOG.info("The {} log ended at {} and must reach {}", seat.group(), lastAtStart, floor);
+      LOG.info(
+          "The {} log ended at {} and must reach {}", memberConfig.group(), lastAtStart, floor);
     }
     if (gate.mayStand(server.last())) {
       server.allowStanding();
@@ -60,14 +62,19 @@ final class StartupDriver {
     } else if (steps % STEPS_PER_WARNING == 0) {
       LOG.warn(
           "The {} group is waiting for {}",
-          seat.group(),
+          memberConfig.group(),
           gate.polled()
               ? "a leader to bring its log up to date"
-              : "all of " + seat.others() + ", or a caught-up majority with a leader, to answer");
+              : "all of "
+                  + memberConfig.others()
+                  + ", or a caught-up majority with a leader, to answer");
     }
   }
 
-  /** Stands in for a poll, in a boot that a recovery found waiting. Any thread may call. */
+  /**
+   * Takes a recovery's position in place of a poll's result, for a member that the recovery found
+   * waiting at its gate. Any thread may call.
+   */
   void admit(LogPosition recovered) {
     found.set(Optional.of(new Floor(recovered.term(), recovered)));
   }

@@ -95,7 +95,10 @@ public final class StartupGate {
     return floor != null;
   }
 
-  /** Whether the member may stand, now that its log ends here. Once it may, it always may. */
+  /**
+   * Whether the member may stand for election, now that its log ends here. Once it may, it always
+   * may.
+   */
   public synchronized boolean mayStand(LogPosition ownLast) {
     open |= floor != null && ownLast.reaches(floor.entry());
     return open;

@@ -19,7 +19,8 @@ public final class StoppedGroup {
 
   /** A stopped node's own folder, once it is known to be of this format and cluster. */
   public static StoppedGroup of(NodeConfig config, String group) throws IOException {
-    RatisServer.claimFolder(new Seat(config, group, 0, Seat.SnapshotInterval.DEFAULT));
+    RatisServer.claimFolder(
+        new MemberConfig(config, group, 0, MemberConfig.SnapshotInterval.DEFAULT));
     return new StoppedGroup(Replication.folder(config), group);
   }
 

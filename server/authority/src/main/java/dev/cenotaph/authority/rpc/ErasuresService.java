@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.Authority;
-import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.AwaitReply;
@@ -43,7 +43,7 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
             .erase(
                 request.getSubjectsList(),
                 Callers.require(Role.OPERATOR).name(),
-                new Terms(request.getTicket(), request.getDueAtMs(), request.getCallId()))
+                new RequestTerms(request.getTicket(), request.getDueAtMs(), request.getCallId()))
             .thenApply(results -> EraseReply.newBuilder().addAllResults(results).build()),
         reply);
   }

@@ -30,12 +30,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
- * Sends the roll of tokens to every node that watches it, and to this node's own grants. A stream
- * stays silent until this node has caught up. After a recovery, it takes back the revocations that
- * the watchers remember and the recovered state lacks.
+ * Sends the token list to every node that watches it, and to this node's own grants. A stream stays
+ * silent until this node has caught up. After a recovery, it applies again the revocations that the
+ * watchers remember and the recovered state lacks.
  */
 public final class TokensService extends TokensGrpc.TokensImplBase {
-  /** Catching up changes no state, and neither does a slow reader making room. */
+  /**
+   * The streams are also polled, because nothing signals that this node has caught up or that a
+   * slow reader has made room.
+   */
   private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
 
   private static final int MAX_WATCHERS = 32_768;
@@ -66,11 +69,13 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
     state.watch(
         () ->
             state
-                .read(view -> view.controls().saved().getRoll())
-                .filter(roll -> version.getAndSet(roll.getVersion()) != roll.getVersion())
+                .read(view -> view.controls().saved().getTokenList())
+                .filter(
+                    tokenList ->
+                        version.getAndSet(tokenList.getVersion()) != tokenList.getVersion())
                 .ifPresent(
-                    roll -> {
-                      node.grants().learn(roll);
+                    tokenList -> {
+                      node.grants().learn(tokenList);
                       loop.execute(this::send);
                     }));
     loop.execute(this::tick);
@@ -102,19 +107,20 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   }
 
   private void send(Watcher watcher, SavedControls state) {
-    TokenList roll = state.getRoll();
-    if (watcher.sent != roll.getVersion() && watcher.stream.isReady()) {
-      watcher.sent = roll.getVersion();
-      watcher.stream.onNext(roll);
+    TokenList tokenList = state.getTokenList();
+    if (watcher.sent != tokenList.getVersion() && watcher.stream.isReady()) {
+      watcher.sent = tokenList.getVersion();
+      watcher.stream.onNext(tokenList);
     }
     if (!watcher.revoked.isEmpty() && state.getRecoveredIn() != 0) {
-      // Only then is a node's word taken, and only for a token that exists.
+      // A node's reported revocations are trusted only after a recovery, and only for a token that
+      // exists.
       Set<String> lost =
           watcher.revoked.stream()
               .filter(token -> token.getRevokedIn() < state.getRecoveredIn())
               .map(Token::getSha256)
               .collect(Collectors.toSet());
-      Grants.merge(configured, roll).stream()
+      Grants.merge(configured, tokenList).stream()
           .filter(token -> token.getRevokedIn() == 0 && lost.contains(token.getSha256()))
           .forEach(token -> toRestore.put(token.getSha256(), token));
     }

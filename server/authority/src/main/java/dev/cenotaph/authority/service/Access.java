@@ -10,7 +10,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The two ways to the replicated state, a change and a read, each with the waits it owes. */
+/**
+ * The two ways to reach the replicated state, by a change or a read. Each waits until its answer is
+ * safe to reveal.
+ */
 final class Access {
   private static final int READS_IN_FLIGHT = 16_384;
 

@@ -1,8 +1,8 @@
 package dev.cenotaph.authority.service;
 
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
-import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
@@ -32,10 +32,11 @@ public interface Authority {
    * its present erasure; otherwise a wrong expected generation gives the erasure id 0, and so does
    * a legal hold, with the number of the saved request.
    */
-  CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by, Terms terms);
+  CompletableFuture<List<EraseResult>> erase(
+      List<SubjectChange> subjects, String by, RequestTerms terms);
 
   default CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by) {
-    return erase(subjects, by, Terms.NONE);
+    return erase(subjects, by, RequestTerms.NONE);
   }
 
   /** A conflict unless the subject's erasure is complete and its generation as expected. */
@@ -82,7 +83,7 @@ public interface Authority {
   /** Stops waiting for a store, for good. A conflict if it was never registered. */
   CompletableFuture<Void> retire(String store, String by);
 
-  /** Purges, rechecks, lapses, and all else that follows a confirmation. */
+  /** The calls for purges, rechecks, lapses, and all else that follows a confirmation. */
   Custodian custodian();
 
   /** Holds, tokens, and the pace of sweeps. */

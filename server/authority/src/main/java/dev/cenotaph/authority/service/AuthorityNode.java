@@ -48,7 +48,7 @@ public final class AuthorityNode {
             new Controls(loops.changes, replica, access));
     bootstrap.run(
         () -> {
-          // Catching up changes no state, so no watcher has told these two.
+          // Catching up changes no state, so no watcher has woken these two.
           majority.refresh();
           barriers.announce();
           witnesses.begin(access);

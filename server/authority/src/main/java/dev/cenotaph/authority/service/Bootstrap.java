@@ -64,7 +64,8 @@ final class Bootstrap {
       if (known == null) {
         missing.add(proposer.propose(registration(store.name(), store.shards(), REQUESTER)));
       } else if (known != store.shards()) {
-        // A node would confirm, as another shard's, subjects that the registry says are its own.
+        // A node with another shard map would skip some of its own subjects as belonging to other
+        // shards, and still confirm them.
         obstacle =
             "Store %s is configured with %d shards but registered with %d, which is fixed"
                 .formatted(store.name(), store.shards(), known);

@@ -21,7 +21,10 @@ final class CompletionWaits {
   /** One timer serves all waits, because a timer each would hold on to those that have ended. */
   private static final Duration TICK = Duration.ofMillis(50);
 
-  /** A wait for more is looked at on each tick, and not after each of a burst's many receipts. */
+  /**
+   * A wait for more ids than this is checked only on each tick, and not after every receipt of a
+   * burst.
+   */
   private static final int FEW_IDS = 256;
 
   private record Tombstone(long position, String subject) {}

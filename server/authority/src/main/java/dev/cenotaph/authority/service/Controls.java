@@ -19,8 +19,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to holds, tokens and the other controls. Calls throw and fail as {@link Authority}'s do,
- * and the caller has checked the syntax of what it passes.
+ * Reads and changes holds, tokens and the other controls. Calls throw and fail as {@link
+ * Authority}'s do, and the caller has checked the syntax of what it passes.
  *
  * <p>The leader also ends the holds that expire, and copies to the audit log any events that their
  * own requests did not. Both follow from the replicated state alone, so a new leader carries on.
@@ -87,7 +87,8 @@ public final class Controls {
   }
 
   private void planChores() {
-    // Not through the replica: a node that is still catching up must plan for when it has.
+    // This reads the state directly and not through the replica, because a node that is still
+    // catching up must already schedule the check.
     boolean any = replica.state().read(view -> expiryMs(view) != 0 || unaudited(view)).orElse(true);
     if (any && !choresPlanned.getAndSet(true)) {
       loop.schedule(CHORES, this::doChores);

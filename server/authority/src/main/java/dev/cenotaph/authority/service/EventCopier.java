@@ -30,7 +30,9 @@ final class EventCopier {
 
   private boolean copying;
 
-  /** What those who arrived since the last round began are waiting for. */
+  /**
+   * The future of the next round, shared by the callers that arrived since the last round began.
+   */
   private @Nullable CompletableFuture<Void> next;
 
   EventCopier(Access access, Function<List<Event>, CompletableFuture<Void>> log) {

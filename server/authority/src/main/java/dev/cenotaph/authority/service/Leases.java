@@ -19,9 +19,9 @@ import java.util.concurrent.TimeUnit;
  * The leases that this node's barrier answers may have given. Any thread may call.
  *
  * <p>A node vouches for a fence only once every holder has reported it, or has had no answer
- * without it for a whole lease. A lease rests on a majority's answers and an acknowledgement on a
- * majority's word, and the two overlap, so no leader is involved. A node that has just started
- * assumes that it gave every holder a full lease.
+ * without it for a whole lease. A lease needs a majority's answers, an acknowledgement needs a
+ * majority to vouch, and any two majorities overlap, so no leader is involved. A node that has just
+ * started assumes that it gave every holder a full lease.
  */
 final class Leases {
   /** The authority waits longer than a lease, in case the holder's clock runs slow. */
@@ -115,12 +115,15 @@ final class Leases {
     }
   }
 
-  /** The newest revision, up to this view's, whose fences no lease holder can be without. */
+  /**
+   * The newest revision, up to this view's, whose fences every holder of a live lease is known to
+   * have.
+   */
   synchronized OptionalLong vouch(View view) {
     if (unvouched.isEmpty() || unvouched.getLast().revision < view.revision()) {
       unvouched.add(new Applied(view.revision(), view.position()));
     }
-    // Set first: a report that this call misses must see it, and ask for another call.
+    // Set this first, so that a report which this call misses sees it and asks for another call.
     holdingBack = true;
     long safe = Math.min(heldByKnownHolders(), heldFromBeforeStart(view));
     OptionalLong vouched = OptionalLong.empty();

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
-import dev.cenotaph.authority.state.Terms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -59,7 +59,7 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<List<EraseResult>> erase(
-      List<SubjectChange> subjects, String by, Terms terms) {
+      List<SubjectChange> subjects, String by, RequestTerms terms) {
     checkCount(subjects, "subjects");
     subjects.forEach(Operations::check);
     // Nearly every subject is at its first generation, so guessing that saves a read.
@@ -82,7 +82,9 @@ final class Operations implements Authority {
                 : CompletableFuture.completedFuture(results));
   }
 
-  /** Tries the exact changes, and then again those that a guess kept from being judged. */
+  /**
+   * Submits the changes with guessed generations, and then resubmits those whose guess was wrong.
+   */
   private CompletableFuture<List<EraseResult>> erase(
       Change request, List<SubjectChange> asked, List<SubjectChange> exact) {
     Change.Builder change = request.toBuilder();

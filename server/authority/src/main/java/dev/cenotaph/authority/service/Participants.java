@@ -38,8 +38,8 @@ public final class Participants {
               "This authority serves cluster " + clusterId + ", not " + request.getClusterId()));
     }
     Change start = Change.newBuilder().setStart(request).build();
-    // An acknowledgement can wait out the lease of the very process that this one replaces, and
-    // the store would be closed by then.
+    // A node with a lease is answered at the commit. An acknowledgement could wait out the lease of
+    // the process that this one replaces, and the store would be closed by then.
     return (request.getLeaseMs() > 0 ? access.commit(start) : access.acknowledge(start))
         .thenApply(Outcome::getStarted);
   }

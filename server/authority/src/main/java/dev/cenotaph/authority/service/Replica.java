@@ -11,7 +11,8 @@ import java.util.function.Function;
 /** This node's membership of the fence group, and the state that it has applied. */
 public record Replica(Group group, StateSource state) {
   /**
-   * Empty unless this node has caught up. Before that its disk may be old, and its word is void.
+   * Reads the state, or gives empty if this node has not caught up. Until then its disk may be old,
+   * so its state cannot be trusted.
    */
   <T> Optional<T> read(Function<View, T> reader) {
     return group.caughtUp() ? state.read(reader) : Optional.empty();

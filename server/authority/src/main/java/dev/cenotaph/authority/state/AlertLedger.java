@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 
 /** Raises an alert for an erasure that keeps failing on a node, or for a fault, until it passes. */
 final class AlertLedger {
-  /** About 13 seconds of back-off. */
+  /** The failures after which an alert is raised. They take about 13 seconds of back-off. */
   private static final int FAILURES = 8;
 
   /** When a whole engine fails, more alerts would say nothing new. */

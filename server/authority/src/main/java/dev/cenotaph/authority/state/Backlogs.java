@@ -7,8 +7,9 @@ import dev.cenotaph.protocol.v1.Fence;
 import java.util.List;
 
 /**
- * Counts what each node of a store still owes. A shard is in no hurry to confirm the other shards'
- * entries, so the newest of those are left out. Older ones count, which bounds the reading.
+ * Counts the fence log entries that each node of a store has yet to confirm. A shard confirms other
+ * shards' entries lazily, so the newest of those are left out. Older ones are counted, which bounds
+ * how much of the log is read.
  */
 final class Backlogs {
   private static final long NEWEST_READ = 32_768;

@@ -97,7 +97,7 @@ public final class Catalog {
     return completion.isComplete(entry.id, entry.subject);
   }
 
-  /** How an erasure stands, without each store's progress or the date of its completion. */
+  /** An erasure's status, without each store's progress or the date of its completion. */
   public Erasure summary(Entry entry) {
     return summary(entry, completion.duties(entry.id, entry.subject)).build();
   }
@@ -113,7 +113,10 @@ public final class Catalog {
     return new Remainders(completion).describe(erasure, duties).build();
   }
 
-  /** A store that came late sweeps a subject's erasures together, and counts under any of them. */
+  /**
+   * A store that was registered late sweeps all of a subject's erasures together, and may report
+   * the rows under any one of them.
+   */
   private static boolean sweptTogether(Positions history, List<Duty> duties) {
     return history.size() > 2
         && duties.stream()

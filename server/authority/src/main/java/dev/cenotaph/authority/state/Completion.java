@@ -22,7 +22,9 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
       return !confirmed && !store.hasRetired();
     }
 
-    /** Nothing is known of what the store holds, and nothing will be. */
+    /**
+     * Whether the store was retired without confirming, so that what it holds will never be known.
+     */
     boolean unconfirmed() {
       return !confirmed && store.hasRetired();
     }
@@ -32,7 +34,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
     }
   }
 
-  /** Never touches the table. */
+  /** Whether the erasure is complete. It reads only memory, and never the table. */
   boolean isComplete(long position, String subject) {
     for (Registration store : registry.stores()) {
       if (duty(store, position, subject).pending()) {
@@ -42,7 +44,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
     return true;
   }
 
-  /** One for every store, however long before or after the erasure it came or went. */
+  /** One duty for every store, whenever it was registered or retired. */
   List<Duty> duties(long position, String subject) {
     return registry.stores().stream().map(store -> duty(store, position, subject)).toList();
   }
@@ -84,8 +86,8 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
 
   StoreProgress progress(Duty duty) {
     SweepTotals totals = records.totals(duty.node, duty.position);
-    Holders holders = holders(duty);
-    List<Lapse> lapses = holders.lapses();
+    ResponsibleNodes responsible = responsible(duty);
+    List<Lapse> lapses = responsible.lapses();
     return StoreProgress.newBuilder()
         .setRowsRemoved(
             everConfirmed(duty)
@@ -95,7 +97,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
         .setAttempts(totals.getFailedAttempts() + (duty.confirmed ? 1 : 0))
         .setLastError(totals.getLastError())
         .setVerifiedAtMs(duty.confirmed ? verifiedAtMs(duty, lapses) : 0)
-        .setPurgedAtMs(holders.purgedAtMs())
+        .setPurgedAtMs(responsible.purgedAtMs())
         .setLapses(lapses.size())
         .setRetryAtMs(duty.pending() ? totals.getRetryAtMs() : 0)
         .setRetired(duty.store.hasRetired())
@@ -107,7 +109,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
     if (totals.getRowsRemoved() > 0 || totals.getRowsHeld() > 0) {
       return false;
     }
-    return !everConfirmed(duty) || countExact(duty, totals, holders(duty).lapses());
+    return !everConfirmed(duty) || countExact(duty, totals, responsible(duty).lapses());
   }
 
   /** The patrol removes what it finds without a report, so a lapse leaves a lower bound. */
@@ -128,7 +130,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
   private long afterLapses(List<Duty> duties, long fromMs) {
     long atMs = fromMs;
     for (Duty duty : duties) {
-      for (Lapse lapse : holders(duty).lapses()) {
+      for (Lapse lapse : responsible(duty).lapses()) {
         long endMs =
             lapse.getVerifiedAgainAtMs() == 0 ? retiredAtMs(duty) : lapse.getVerifiedAgainAtMs();
         if (lapse.getFoundAtMs() < fromMs) {
@@ -147,14 +149,17 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
     return nodes.get(duty.node).progress().contains(duty.position);
   }
 
-  private Holders holders(Duty duty) {
-    return new Holders(new Member(duty.node, duty.store), duty.position, nodes, records);
+  private ResponsibleNodes responsible(Duty duty) {
+    return new ResponsibleNodes(new Member(duty.node, duty.store), duty.position, nodes, records);
   }
 
   private Duty duty(Registration store, long position, String subject) {
     Member owner = Registry.owner(store, subject);
     return new Duty(
-        store, owner.number(), position, new Holders(owner, position, nodes, records).confirmed());
+        store,
+        owner.number(),
+        position,
+        new ResponsibleNodes(owner, position, nodes, records).confirmed());
   }
 
   private long verifiedAtMs(Duty duty, List<Lapse> lapses) {
@@ -166,7 +171,10 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
         .orElseGet(() -> verification(duty).getAtMs());
   }
 
-  /** Goes by the first confirmation, and by revisions, which no clock can put out of order. */
+  /**
+   * Whether the duty ended before a revision. It uses the first confirmation, and compares
+   * revisions because clocks may be out of order.
+   */
   private boolean endedBefore(Duty duty, long revision) {
     return (duty.store.hasRetired() && duty.store.getRetired().getRevision() < revision)
         || (everConfirmed(duty) && verification(duty).getRevision() < revision);

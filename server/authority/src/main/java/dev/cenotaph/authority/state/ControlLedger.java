@@ -31,7 +31,10 @@ final class ControlLedger {
    * @param revise raises the revision, and gives it
    */
   record Host(
-      FenceLog log, Orders orders, BiConsumer<List<Fence>, Intent> append, LongSupplier revise) {}
+      FenceLog log,
+      DirectiveLedger orders,
+      BiConsumer<List<Fence>, Intent> append,
+      LongSupplier revise) {}
 
   private final Host host;
   private final ControlRecords records;
@@ -46,7 +49,7 @@ final class ControlLedger {
   private long recoveredIn;
   private Mark mark;
 
-  /** Null after a change. One that writes an event need not say so. */
+  /** The cached view, or null after a change. A change that writes an event need not clear it. */
   private @Nullable ControlView view;
 
   ControlLedger(SavedControls saved, Table table, Host host) {
@@ -54,7 +57,7 @@ final class ControlLedger {
     records = new ControlRecords(table);
     events = new Events(records, saved.getEvents());
     holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
-    tokens = new TokenLedger(saved.getRoll(), events);
+    tokens = new TokenLedger(saved.getTokenList(), events);
     alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     newcomers = new TreeMap<>(saved.getNewcomersMap());
@@ -80,7 +83,7 @@ final class ControlLedger {
     if (view == null || view.saved().getEvents() != events.count()) {
       SavedControls rest =
           SavedControls.newBuilder()
-              .setRoll(tokens.roll())
+              .setTokenList(tokens.tokenList())
               .addAllAlerts(alerts.open())
               .setEvents(events.count())
               .setAudited(audited)

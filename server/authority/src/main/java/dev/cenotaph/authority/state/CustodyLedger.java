@@ -19,28 +19,30 @@ import java.util.List;
  */
 final class CustodyLedger {
   private final CustodyRecords records;
-  private final Orders orders;
+  private final DirectiveLedger orders;
   private long lapses;
 
-  CustodyLedger(CustodyRecords records, Orders orders, long lapses) {
+  CustodyLedger(CustodyRecords records, DirectiveLedger orders, long lapses) {
     this.records = records;
     this.orders = orders;
     this.lapses = lapses;
   }
 
-  /** How many there have ever been. */
+  /** How many lapses there have ever been. */
   long lapses() {
     return lapses;
   }
 
   /**
-   * Withdraws what the files that a node starts on do not bear out. The files cannot show whether
-   * their last purge came before or after a find, so an erasure that ever lapsed is purged again.
+   * Withdraws the confirmations and purges that a starting node's files do not show. The files
+   * cannot show whether their last purge came before or after a find, so an erasure that ever
+   * lapsed is purged again.
    */
   NodeState started(NodeState node, StartRequest request, long atMs) {
-    Kept kept = node.kept();
+    CustodyState kept = node.kept();
     NodeCustody.Builder next = kept.record().toBuilder();
-    // Starts from before logs were recorded give no number of shards, and may be replayed here.
+    // A start that was logged by an older release gives no number of shards, and may still be
+    // replayed here.
     if (node.incarnation() == 1 && request.getShards() != 0) {
       next.setLog(LogMark.getDefaultInstance());
     }
@@ -80,7 +82,7 @@ final class CustodyLedger {
 
   /** Ends the lapses among the positions that a receipt confirms, and starts the purge's clock. */
   NodeState verified(Member member, NodeState node, Positions verified, long atMs) {
-    Kept kept = node.kept();
+    CustodyState kept = node.kept();
     Positions mended = verified.intersect(kept.lapsed());
     boolean unchanged =
         mended.isEmpty() && kept.doubted().isEmpty() && kept.record().getUnpurgedSinceMs() != 0;
@@ -140,7 +142,7 @@ final class CustodyLedger {
   }
 
   private void found(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {
-    Kept kept = node.kept();
+    CustodyState kept = node.kept();
     List<Find> finds =
         seen.getFound().getFindsList().stream()
             .filter(find -> node.progress().contains(find.getPosition()))

@@ -27,7 +27,10 @@ final class EraseJudge {
   private final Map<String, EraseResult> erased = new HashMap<>();
   private final EraseReply.Builder reply = EraseReply.newBuilder();
 
-  /** Spares a large call that is repeated a look-up for each subject. */
+  /**
+   * The positions that an earlier copy of this call made. Keeping them saves a look-up for each
+   * subject when a large call is repeated.
+   */
   private Positions madeEarlier = Positions.NONE;
 
   EraseJudge(FenceLog log, ProgressTable records, HoldLedger holds, Change change, Intent who) {
@@ -64,7 +67,10 @@ final class EraseJudge {
     return Outcome.newBuilder().setErased(reply);
   }
 
-  /** A call that is hedged or retried is applied more than once, and any answer may be heard. */
+  /**
+   * Whether an earlier copy of this same call made the erasure. A hedged or retried call is applied
+   * more than once, and the caller may get any of the answers.
+   */
   private boolean madeByThisCall(EraseResult found) {
     long id = found.getErasureId();
     if (id != 0 && intent.getCallId() != 0 && !madeEarlier.contains(id)) {

@@ -43,13 +43,13 @@ public final class FenceState {
   private final ProgressTable records;
   private final NodeLedger nodes;
   private final InspectionLedger inspections;
-  private final Orders orders;
+  private final DirectiveLedger orders;
   private final CustodyLedger custody;
   private final ControlLedger controls;
   private long rechecks;
   private Registry registry;
   private long revision;
-  private Era era;
+  private RecoveryEpoch epoch;
   private volatile View view;
 
   /** The empty state, on an empty log and table. */
@@ -67,12 +67,12 @@ public final class FenceState {
         summary.getHead().getPosition());
     this.log = log;
     records = new ProgressTable(table);
-    orders = new Orders(summary.getDirectivesMap());
+    orders = new DirectiveLedger(summary.getDirectivesMap());
     custody = new CustodyLedger(records.custody(), orders, summary.getLapses());
     rechecks = summary.getRechecks();
     registry = new Registry(summary.getStoresList());
     revision = summary.getRevision();
-    era = new Era(summary.getRecovered());
+    epoch = new RecoveryEpoch(summary.getRecovered());
     controls =
         new ControlLedger(
             summary.getControls(),
@@ -98,7 +98,7 @@ public final class FenceState {
         .setLapses(custody.lapses())
         .setRechecks(rechecks)
         .setControls(controls.view().toMessage())
-        .setRecovered(era.began())
+        .setRecovered(epoch.began())
         .addAllStores(registry.stores())
         .addAllNodes(nodes.states().stream().map(NodeState::toMessage).toList())
         .build();
@@ -193,8 +193,8 @@ public final class FenceState {
     return nodes
         .start(member, request, atMs, () -> revision++)
         .setHead(log.head())
-        .setEra(era.number())
-        .setRegisteredAt(Math.max(member.store().getRegistered().getPosition(), era.position()));
+        .setEra(epoch.number())
+        .setRegisteredAt(Math.max(member.store().getRegistered().getPosition(), epoch.position()));
   }
 
   private Standing confirm(Receipt receipt, long atMs) {
@@ -202,7 +202,7 @@ public final class FenceState {
     if (member == null || member.store().hasRetired()) {
       return Standing.UNREGISTERED;
     }
-    if (era.follows(receipt.getFrom())) {
+    if (epoch.follows(receipt.getFrom())) {
       return Standing.RECOVERED;
     }
     if (Registry.disagrees(member.store(), receipt.getFrom().getShards())) {
@@ -284,7 +284,7 @@ public final class FenceState {
     revision = recover.getRevision();
     rechecks = revision;
     registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
-    era = new Era(stamp(intent));
+    epoch = new RecoveryEpoch(stamp(intent));
     controls.recovered(intent, revision);
     nodes.recovered(recover, registry, intent.getAtMs());
     return Outcome.newBuilder();
@@ -306,7 +306,7 @@ public final class FenceState {
         nodes.longestLeasesMs(),
         orders.byStore(),
         custody.lapses(),
-        era,
+        epoch,
         controls.view());
   }
 

@@ -174,7 +174,7 @@ final class HoldLedger {
             .setBy(intent.getBy())
             .setAtMs(intent.getAtMs())
             .setTicket(intent.getTicket())
-            .setDueAtMs(Terms.dueAtMs(intent))
+            .setDueAtMs(RequestTerms.dueAtMs(intent))
             .build();
     records.put(request);
     records.index(Index.REQUESTS_BY_SUBJECT, subject, requests, requests);
@@ -213,7 +213,10 @@ final class HoldLedger {
     return Outcome.newBuilder().setNumber(number);
   }
 
-  /** Takes in a tombstone that a recovery found: the subject's holds must have ended before it. */
+  /**
+   * Ends a subject's holds because a recovery found its tombstone, which shows that they had
+   * already ended.
+   */
   void overtaken(String subject, long position, Intent intent) {
     started(subject, position);
     List.copyOf(activeBySubject.get(subject)).forEach(hold -> end(hold, false, intent));

@@ -33,11 +33,12 @@ final class InspectionLedger {
   private final InspectionRecords records;
   private final ProgressTable progress;
   private final FenceLog log;
-  private final Orders orders;
+  private final DirectiveLedger orders;
   private final AlertLedger alerts;
   private final Events events;
 
-  InspectionLedger(ProgressTable progress, FenceLog log, Orders orders, ControlLedger controls) {
+  InspectionLedger(
+      ProgressTable progress, FenceLog log, DirectiveLedger orders, ControlLedger controls) {
     this.progress = progress;
     this.log = log;
     this.orders = orders;

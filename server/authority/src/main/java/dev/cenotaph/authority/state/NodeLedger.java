@@ -92,7 +92,8 @@ final class NodeLedger {
       return Standing.SUPERSEDED;
     }
     if (receipt.getSequence() > node.sequence()) {
-      // A claim about a position that does not exist yet must not count for a later erasure.
+      // Ignore confirmations of positions that do not exist yet, or they would count for later
+      // erasures.
       Positions logged = Positions.range(1, log.position());
       long countedFrom = countedFrom(receipt, node);
       receipt.getReportsList().stream()
@@ -134,7 +135,7 @@ final class NodeLedger {
   }
 
   void recovered(Recover recover, Registry registry, long atMs) {
-    Era.seat(recover.getRunningList(), registry, nodes);
+    RecoveryEpoch.seat(recover.getRunningList(), registry, nodes);
     for (Registration store : registry.active().toList()) {
       nodes
           .subList(store.getFirstNode(), store.getFirstNode() + store.getShards())

@@ -16,9 +16,9 @@ record NodeState(
     long sequence,
     long lastReceiptAtMs,
     Positions progress,
-    Kept kept) {
+    CustodyState kept) {
   static final NodeState NEW =
-      new NodeState(0, 0, 0, 0, Positions.NONE, Kept.of(NodeCustody.getDefaultInstance()));
+      new NodeState(0, 0, 0, 0, Positions.NONE, CustodyState.of(NodeCustody.getDefaultInstance()));
 
   static NodeState from(SavedNode saved) {
     return new NodeState(
@@ -27,7 +27,7 @@ record NodeState(
         saved.getSequence(),
         saved.getLastReceiptAtMs(),
         Positions.from(saved.getProgress()),
-        Kept.of(saved.getCustody()));
+        CustodyState.of(saved.getCustody()));
   }
 
   SavedNode toMessage() {
@@ -45,7 +45,7 @@ record NodeState(
     return new NodeState(incarnation + 1, newBootId, 0, lastReceiptAtMs, progress, kept);
   }
 
-  /** Takes a process that is already running for the newest incarnation. */
+  /** Accepts a process that is already running as the newest incarnation. */
   NodeState adopted(long itsIncarnation, long itsBootId) {
     return new NodeState(
         Math.max(incarnation, itsIncarnation), itsBootId, 0, lastReceiptAtMs, progress, kept);
@@ -57,10 +57,10 @@ record NodeState(
 
   NodeState keeping(NodeCustody.Builder custody) {
     return new NodeState(
-        incarnation, bootId, sequence, lastReceiptAtMs, progress, Kept.of(custody.build()));
+        incarnation, bootId, sequence, lastReceiptAtMs, progress, CustodyState.of(custody.build()));
   }
 
-  /** The confirmations that stand. */
+  /** The confirmations that have not been withdrawn. */
   Positions confirmed() {
     return progress.minus(kept.lapsed()).minus(kept.doubted());
   }

@@ -98,8 +98,8 @@ public final class PartialCensus {
     long untilMs = Long.MAX_VALUE;
     for (Catalog.Entry entry : catalog.entries(under.anywhere())) {
       if (under.byStores().contains(entry.id()) || !catalog.isComplete(entry)) {
-        long dueAtMs = Terms.dueAtMs(entry.intent());
-        boolean atRisk = Terms.atRisk(dueAtMs, nowMs);
+        long dueAtMs = RequestTerms.dueAtMs(entry.intent());
+        boolean atRisk = RequestTerms.atRisk(dueAtMs, nowMs);
         boolean overdue = dueAtMs < nowMs;
         tally =
             tally.plus(
@@ -110,7 +110,7 @@ public final class PartialCensus {
                     entry.intent().getAtMs(),
                     changed > 0 && catalog.isRetained(entry.id()) ? 1 : 0));
         if (!overdue) {
-          untilMs = Math.min(untilMs, atRisk ? dueAtMs + 1 : Terms.atRiskFromMs(dueAtMs));
+          untilMs = Math.min(untilMs, atRisk ? dueAtMs + 1 : RequestTerms.atRiskFromMs(dueAtMs));
         }
       }
     }

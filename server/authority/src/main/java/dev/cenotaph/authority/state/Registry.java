@@ -41,8 +41,9 @@ final class Registry {
   }
 
   /**
-   * Whether a node divides the subjects otherwise than its store does. It would pass over some of
-   * its own as other shards', and confirm them. Old entries of the Raft log give 0 for the number.
+   * Whether a node's number of shards differs from its store's. Such a node would skip some of its
+   * own subjects as belonging to other shards, and still confirm them. Old entries of the Raft log
+   * give 0 for the number.
    */
   static boolean disagrees(Registration store, int nodesShards) {
     return nodesShards != 0 && nodesShards != store.getShards();

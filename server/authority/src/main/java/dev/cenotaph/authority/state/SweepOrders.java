@@ -8,7 +8,7 @@ import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.protocol.v1.Directives;
 
 /** Pauses, limits and hurries a store's sweeps. None of this confirms anything. */
-record SweepOrders(Orders orders, Events events) {
+record SweepOrders(DirectiveLedger orders, Events events) {
   Outcome.Builder apply(SweepControl control, Registry registry, Intent intent) {
     String store = control.getStore();
     Registration known = registry.store(store);

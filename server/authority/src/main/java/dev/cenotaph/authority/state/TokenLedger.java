@@ -15,23 +15,23 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * Applies changes to the roll of tokens. A token of the configuration enters the roll only by being
- * revoked, so one that an administrator takes out of the configuration does not live on here.
+ * Applies changes to the token list. A token from the configuration enters the list only when it is
+ * revoked, so one that an administrator removes from the configuration does not live on here.
  */
 final class TokenLedger {
-  /** Every node is sent the whole roll. */
+  /** The list is bounded because every node is sent all of it. */
   private static final int MAX_TOKENS = 10_000;
 
   private final Events events;
-  private TokenList roll;
+  private TokenList tokenList;
 
   TokenLedger(TokenList saved, Events events) {
-    this.roll = saved;
+    this.tokenList = saved;
     this.events = events;
   }
 
-  TokenList roll() {
-    return roll;
+  TokenList tokenList() {
+    return tokenList;
   }
 
   Outcome.Builder create(TokenChange change, Intent intent, long revision) {
@@ -40,7 +40,7 @@ final class TokenLedger {
       return conflict(
           "A token was already named " + token.getName() + "; names are not used again");
     }
-    if (roll.getTokensCount() >= MAX_TOKENS) {
+    if (tokenList.getTokensCount() >= MAX_TOKENS) {
       return conflict("A cluster can have " + MAX_TOKENS + " tokens, revoked ones included");
     }
     add(List.of(token), intent, revision);
@@ -49,12 +49,12 @@ final class TokenLedger {
   }
 
   void add(List<Token> tokens, Intent intent, long revision) {
-    TokenList.Builder next = roll.toBuilder().setVersion(revision);
+    TokenList.Builder next = tokenList.toBuilder().setVersion(revision);
     for (Token token : tokens) {
       next.addTokens(
           token.toBuilder().setCreatedBy(intent.getBy()).setCreatedAtMs(intent.getAtMs()));
     }
-    roll = next.build();
+    tokenList = next.build();
   }
 
   /** Revoking a token again changes nothing. */
@@ -79,20 +79,20 @@ final class TokenLedger {
             .setRevokedBy(intent.getBy())
             .setRevokedAtMs(intent.getAtMs())
             .setRevokedIn(revision);
-    int index = roll.getTokensList().indexOf(token);
-    TokenList.Builder next = roll.toBuilder().setVersion(revision);
-    roll = (index < 0 ? next.addTokens(revoked) : next.setTokens(index, revoked)).build();
+    int index = tokenList.getTokensList().indexOf(token);
+    TokenList.Builder next = tokenList.toBuilder().setVersion(revision);
+    tokenList = (index < 0 ? next.addTokens(revoked) : next.setTokens(index, revoked)).build();
     events.add(event("token_revoked", token, intent));
     return Outcome.newBuilder();
   }
 
-  /** Puts the version above any that nodes have from a lost state. */
+  /** After a recovery, raises the list's version above any that nodes may hold. */
   void leap(long revision) {
-    roll = roll.toBuilder().setVersion(revision).build();
+    tokenList = tokenList.toBuilder().setVersion(revision).build();
   }
 
   private Stream<Token> known(TokenChange change) {
-    return Grants.merge(change.getConfiguredList(), roll).stream();
+    return Grants.merge(change.getConfiguredList(), tokenList).stream();
   }
 
   private static boolean is(Role role, Token token) {

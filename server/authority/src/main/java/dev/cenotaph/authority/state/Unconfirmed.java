@@ -32,7 +32,10 @@ public record Unconfirmed(Positions byStores, Map<Integer, Positions> byNode) {
     return new Unconfirmed(byStores, byNode).within(all);
   }
 
-  /** Every erasure at another position is complete. */
+  /**
+   * The positions that any store or node has yet to confirm. Every erasure at another position is
+   * complete.
+   */
   Positions anywhere() {
     return byNode.values().stream().reduce(byStores, Positions::plus);
   }

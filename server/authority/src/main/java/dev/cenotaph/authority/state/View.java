@@ -44,7 +44,7 @@ public final class View {
   private final Map<String, Integer> longestLeasesMs;
   private final Map<String, Directives> directives;
   private final long lapses;
-  private final Era era;
+  private final RecoveryEpoch epoch;
   private final ControlView controls;
   private final Supplier<Long> roster = Suppliers.memoize(this::countRoster);
 
@@ -55,10 +55,10 @@ public final class View {
       Map<String, Integer> longestLeasesMs,
       Map<String, Directives> directives,
       long lapses,
-      Era era,
+      RecoveryEpoch epoch,
       ControlView controls) {
     this.controls = controls;
-    this.era = era;
+    this.epoch = epoch;
     this.directives = directives;
     this.lapses = lapses;
     this.longestLeasesMs = longestLeasesMs;
@@ -135,7 +135,7 @@ public final class View {
   }
 
   public boolean recoveredSince(Incarnation from) {
-    return era.follows(from);
+    return epoch.follows(from);
   }
 
   /** Whether this view includes the incarnation's start. */
@@ -143,21 +143,22 @@ public final class View {
     Member member = completion.registry().member(from.getNode());
     return recoveredSince(from)
         || (member != null
-            && from.getEra() == era.number()
+            && from.getEra() == epoch.number()
             && from.getNumber() <= completion.nodes().get(member.number()).incarnation());
   }
 
   public Standing standing(Incarnation from) {
     Member member = completion.registry().member(from.getNode());
     if (member == null) {
-      // Only a registered node is given a number, so this view is the one that lags.
+      // Only a registered node is given an incarnation number, so if it has one, this view is
+      // merely behind.
       return from.getNumber() > 0 ? Standing.CURRENT : Standing.UNREGISTERED;
     }
     if (member.store().hasRetired()) {
       return Standing.UNREGISTERED;
     }
-    if (from.getEra() != era.number()) {
-      // Numbers of different eras cannot be compared.
+    if (from.getEra() != epoch.number()) {
+      // Incarnation numbers from before and after a recovery cannot be compared.
       return recoveredSince(from) ? Standing.RECOVERED : Standing.CURRENT;
     }
     return from.getNumber() < completion.nodes().get(member.number()).incarnation()
@@ -170,9 +171,9 @@ public final class View {
     return roster.get();
   }
 
-  /** Each era begins far above any count that the one before could reach. */
+  /** After a recovery the count starts far above any that the lost state could have reached. */
   private long countRoster() {
-    return era.number()
+    return epoch.number()
         + completion.nodes().stream().mapToLong(NodeState::incarnation).sum()
         + completion.registry().stores().stream().filter(Registration::hasRetired).count();
   }
@@ -220,7 +221,9 @@ public final class View {
       Member owner = Registry.owner(store, subject);
       NodeState node = completion.nodes().get(owner.number());
       if (!store.hasRetired() || node.progress().contains(id)) {
-        stores.add(Aftermaths.of(new Holders(owner, id, completion.nodes(), completion.records())));
+        stores.add(
+            ErasureHistories.of(
+                new ResponsibleNodes(owner, id, completion.nodes(), completion.records())));
       }
     }
     return stores;

@@ -26,7 +26,7 @@ enum Feed {
     this.setter = setter;
   }
 
-  /** The numbers that the endpoint is no longer owed. */
+  /** The numbers that need no further delivery to the endpoint. */
   Positions done(Deliveries deliveries) {
     return Positions.from(getter.apply(deliveries));
   }

@@ -9,15 +9,15 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One event, as an endpoint is told of it. */
+/** One event, in the form in which it is sent to an endpoint. */
 record Message(Key key, String type, long atMs, Map<String, ?> data) {
   record Key(Feed feed, long number) {}
 
   private record Body(String type, String timestamp, Map<String, ?> data) {}
 
   /**
-   * The same at every attempt, from every node. The subject is part of it because a recovery that
-   * has lost entries gives their numbers to others.
+   * The message's id, which is the same at every attempt and from every node. The subject is part
+   * of it because a recovery that has lost entries reuses their numbers.
    */
   String id(String clusterId) {
     String identity = String.join(" ", clusterId, type, "" + key.number, "" + data.get("subject"));

@@ -21,7 +21,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Works out, from one view, the next messages that an endpoint is owed. */
+/** Works out, from one view, the next messages to send to an endpoint. */
 final class Outbox {
   private static final int MESSAGES_PER_FEED = 256;
 
@@ -64,7 +64,7 @@ final class Outbox {
     }
   }
 
-  /** At most how many messages are due now. */
+  /** An upper bound on the number of messages that are due now. */
   long backlog() {
     return Stream.of(Feed.values())
         .map(feed -> feed == Feed.COMPLETED ? owed(feed).minus(catalog.unsettled()) : owed(feed))
@@ -93,7 +93,8 @@ final class Outbox {
             .mapToObj(number -> view.lapses(number - 1, 1).get(0))
             .filter(lapse -> lapse.getFoundAtMs() >= endpoint.sinceMs())
             .map(this::of));
-    // A completion is told only after its acknowledgement has been accepted.
+    // An erasure's completion is sent only after the endpoint has accepted the message about its
+    // acknowledgement.
     Positions told = due.apply(Feed.COMPLETED).intersect(Feed.ACKNOWLEDGED.done(done));
     Positions fences = due.apply(Feed.ACKNOWLEDGED).lowest(MESSAGES_PER_FEED);
     offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(Outbox::acknowledged));
@@ -138,7 +139,8 @@ final class Outbox {
       return Stream.empty();
     }
     Map<String, Object> data = new HashMap<>(event.getDetailsMap());
-    // Why data is kept can be privileged, and the API has it for those who may know.
+    // A hold's reason may be legally privileged, so it is left out. Those who may see it can use
+    // the API.
     data.remove("reason");
     data.put("subject", event.getSubject());
     if (!event.getStore().isEmpty()) {

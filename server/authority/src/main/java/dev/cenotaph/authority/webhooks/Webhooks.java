@@ -19,11 +19,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a courier for each configured endpoint, and shows how each stands. */
+/** Runs a delivery worker for each configured endpoint, and shows the status of each. */
 public final class Webhooks implements Consumer<Routes>, AutoCloseable {
   private final List<Webhook> endpoints;
   private final Controls controls;
-  private final List<Thread> couriers = new ArrayList<>();
+  private final List<Thread> workers = new ArrayList<>();
 
   /** The URL has only its scheme, host and port, since a path or query can hold a secret. */
   record EndpointView(
@@ -43,9 +43,10 @@ public final class Webhooks implements Consumer<Routes>, AutoCloseable {
           .description("Messages that an endpoint is owed, at most")
           .tag("endpoint", endpoint.name())
           .register(node.meters());
-      couriers.add(new Thread(new Courier(endpoint, controls, node), "webhook-" + endpoint.name()));
+      workers.add(
+          new Thread(new DeliveryWorker(endpoint, controls, node), "webhook-" + endpoint.name()));
     }
-    couriers.forEach(Thread::start);
+    workers.forEach(Thread::start);
   }
 
   @Override
@@ -60,8 +61,8 @@ public final class Webhooks implements Consumer<Routes>, AutoCloseable {
 
   @Override
   public void close() {
-    couriers.forEach(Thread::interrupt);
-    couriers.forEach(Uninterruptibles::joinUninterruptibly);
+    workers.forEach(Thread::interrupt);
+    workers.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
   private List<EndpointView> all(View view) {

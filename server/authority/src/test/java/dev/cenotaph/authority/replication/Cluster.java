@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
-import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;

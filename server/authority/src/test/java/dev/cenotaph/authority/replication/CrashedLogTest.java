@@ -10,7 +10,7 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
-import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

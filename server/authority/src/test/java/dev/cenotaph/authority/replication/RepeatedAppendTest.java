@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -32,15 +32,19 @@ class RepeatedAppendTest {
 
   @Test
   void neitherCopyIsAcknowledgedBeforeTheSync(@TempDir Path root) throws Exception {
-    Seat seat =
-        new Seat(new Cluster(root, 3).config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
-    StartupGate gate = new StartupGate(seat.others());
+    MemberConfig memberConfig =
+        new MemberConfig(
+            new Cluster(root, 3).config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
+    StartupGate gate = new StartupGate(memberConfig.others());
     gate.adopt(new StartupGate.Floor(0, LogPosition.NONE));
     CompletableFuture<Boolean> disk = new CompletableFuture<>();
     CodeInjectionForTesting.put(LOG_WORKER, (local, remote, arguments) -> disk.join());
     ManagedChannel leader =
-        NettyChannelBuilder.forTarget(seat.address(seat.config().self())).usePlaintext().build();
-    try (RatisServer member = RatisServer.start(seat, new ListMachine(), gate, new Applied())) {
+        NettyChannelBuilder.forTarget(memberConfig.address(memberConfig.config().self()))
+            .usePlaintext()
+            .build();
+    try (RatisServer member =
+        RatisServer.start(memberConfig, new ListMachine(), gate, new AppliedIndex())) {
       append(leader);
       append(leader);
       Cluster.await("the entry", () -> member.last().equals(new LogPosition(1, 0)));

@@ -4,7 +4,7 @@ import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.authority.replication.Seat.SnapshotInterval;
+import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import io.grpc.Status;
 import java.io.File;
 import java.nio.file.Path;

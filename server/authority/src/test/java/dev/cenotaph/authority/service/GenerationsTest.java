@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.Act;
-import dev.cenotaph.authority.state.Terms;
+import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import java.time.Duration;
@@ -22,7 +22,7 @@ class GenerationsTest extends AuthorityFixture {
   void everyCopyOfOneCallSaysThatItsErasureIsNewAndNoOtherCallDoes() {
     var twice = List.of(change("a", 0), change("a", 0));
     for (long call : new long[] {7, 7, 8}) {
-      var results = answer(authority.erase(twice, "ann", new Terms("", 0, call)));
+      var results = answer(authority.erase(twice, "ann", new RequestTerms("", 0, call)));
       assertThat(results)
           .extracting(result -> result.getCreated())
           .containsExactly(call == 7, false);

@@ -40,7 +40,10 @@ final class LogPurger {
     segments.dropReplaced();
   }
 
-  /** Each purge cuts the last segment short, and every look-up pays for each segment. */
+  /**
+   * Adds the small segments next to this one, to be merged with it. Each purge seals the last
+   * segment early, and every extra segment slows every look-up.
+   */
   private List<Segment> withSmallNeighbours(Segment segment) {
     List<Segment> all = segments.all();
     int last = all.indexOf(segment);
@@ -111,7 +114,7 @@ final class LogPurger {
     return dropped;
   }
 
-  /** Sweeps and deletes went on while the copy was made. */
+  /** Applies to the copy the sweeps and deletes that happened while it was being made. */
   private static void carryRemovals(List<Segment> sources, List<BitSet> dropped, Segment copy) {
     int shift = 0;
     for (int i = 0; i < sources.size(); i++) {

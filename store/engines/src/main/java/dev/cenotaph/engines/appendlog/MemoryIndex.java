@@ -67,8 +67,9 @@ final class MemoryIndex implements Index {
   }
 
   /**
-   * An insert misses the processor's cache at the slot, then at the run, and then at the name and
-   * the places. Here each of those steps has all its misses under way at once.
+   * Loads the memory that the pending inserts will touch. An insert misses the processor's cache at
+   * the slot, at the run, and at the name and the places. Doing each step for all inserts together
+   * lets their misses overlap.
    */
   private long prefetch() {
     int[] found = new int[pending.size()];
@@ -140,7 +141,8 @@ final class MemoryIndex implements Index {
   }
 
   /**
-   * Runs are numbered in the order in which they began. Without the lock, only once adding ends.
+   * The number of runs, which are numbered in the order in which they began. Call it under the
+   * lock, or after the last add.
    */
   int runCount() {
     return runs.length() / RUN_LONGS;

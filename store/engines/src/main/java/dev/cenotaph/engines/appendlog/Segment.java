@@ -158,7 +158,7 @@ final class Segment implements Closeable {
     return name.firstOffset();
   }
 
-  /** Known only for the last segment. */
+  /** The offset of the last record. It is known only for the last segment. */
   long lastOffset() {
     return lastOffset;
   }

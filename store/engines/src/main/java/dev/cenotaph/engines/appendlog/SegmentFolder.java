@@ -123,7 +123,10 @@ final class SegmentFolder implements Closeable {
     }
   }
 
-  /** Leaves a flush little to sync; see {@link TrickleFile}. A failure halts the process. */
+  /**
+   * Syncs the segment as it grows, so that a flush has little left to sync; see {@link
+   * TrickleFile}. A failure halts the process.
+   */
   private void trickle() {
     if (unsyncedBytes >= TrickleFile.SYNC_BYTES && syncing.compareAndSet(false, true)) {
       unsyncedBytes = 0;

@@ -29,7 +29,7 @@ public final class BlobEngine implements RowEngine {
 
   private final Packs packs;
   private final RowEngine index;
-  private final Shelf shelf;
+  private final IndexedPacks indexedPacks;
   private final Collector collector;
   private final Reclaimer reclaimer;
 
@@ -40,14 +40,14 @@ public final class BlobEngine implements RowEngine {
   public BlobEngine(Path folder) throws IOException {
     packs = new Packs(folder);
     index = new KeyValueEngine(folder.resolve(INDEX));
-    shelf = new Shelf(index, packs);
-    collector = new Collector(index, packs, shelf);
+    indexedPacks = new IndexedPacks(index, packs);
+    collector = new Collector(index, packs, indexedPacks);
     reclaimer = new Reclaimer(collector);
   }
 
   @Override
   public void apply(List<Change> changes) throws IOException {
-    shelf.apply(changes);
+    indexedPacks.apply(changes);
     for (Change change : changes) {
       if (change instanceof Change.Put put) {
         reclaimer.written(put.value().size());
@@ -59,14 +59,14 @@ public final class BlobEngine implements RowEngine {
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    long[] removed = shelf.inTurn(() -> index.sweep(targets, limit));
+    long[] removed = indexedPacks.inTurn(() -> index.sweep(targets, limit));
     reclaimer.removed(LongStream.of(removed).sum());
     return removed;
   }
 
   @Override
   public void flush() throws IOException {
-    shelf.flush();
+    indexedPacks.flush();
     reclaimer.startIfDue();
   }
 
@@ -76,7 +76,7 @@ public final class BlobEngine implements RowEngine {
         folder,
         () -> {
           index.snapshot(folder.resolve(INDEX));
-          shelf.seal();
+          indexedPacks.seal();
         });
   }
 
@@ -88,7 +88,7 @@ public final class BlobEngine implements RowEngine {
   @Override
   public RowScan rawScan() {
     RowScan scan = index.rawScan();
-    return scan.removingBy(rows -> shelf.inTurn(() -> scan.remove(rows)));
+    return scan.removingBy(rows -> indexedPacks.inTurn(() -> scan.remove(rows)));
   }
 
   @Override
@@ -116,7 +116,7 @@ public final class BlobEngine implements RowEngine {
   @Override
   public void close() throws IOException {
     reclaimer.close();
-    shelf.seal();
+    indexedPacks.seal();
     index.close();
   }
 

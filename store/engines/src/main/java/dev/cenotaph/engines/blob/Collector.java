@@ -5,7 +5,7 @@ import com.google.common.collect.Maps;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
-import dev.cenotaph.engines.blob.Shelf.Move;
+import dev.cenotaph.engines.blob.IndexedPacks.Move;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
@@ -21,7 +21,7 @@ import java.util.Set;
  * Deletes packs, after copying out the blobs that the index still names. It keeps no record of
  * removals: whatever no row names is waste, so that includes what a crash left behind.
  */
-record Collector(RowEngine index, Packs packs, Shelf shelf) {
+record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks) {
   private static final int SMALL_PACK_BYTES = 1 << 20;
 
   /** Every checkpoint seals a pack, so beyond this many the small ones are merged. */
@@ -43,7 +43,7 @@ record Collector(RowEngine index, Packs packs, Shelf shelf) {
    * @return the number of blobs in the store
    */
   synchronized long collect(double allowedWaste, Throttle throttle) throws IOException {
-    Map<Long, Long> sizes = shelf.seal();
+    Map<Long, Long> sizes = indexedPacks.seal();
     Census census = census(sizes, throttle);
     boolean merge =
         sizes.values().stream().filter(size -> size < SMALL_PACK_BYTES).count() > MOST_SMALL_PACKS;
@@ -66,7 +66,7 @@ record Collector(RowEngine index, Packs packs, Shelf shelf) {
     }
     if (!doomed.isEmpty()) {
       // A crash must not bring back a row that names one of these.
-      shelf.flush();
+      indexedPacks.flush();
       packs.delete(doomed, throttle);
     }
     return census.rows();
@@ -100,11 +100,13 @@ record Collector(RowEngine index, Packs packs, Shelf shelf) {
     }
   }
 
-  /** No log would replay a move, so the copy is durable before the index hears of it. */
+  /**
+   * The write log does not record moves, so the copy must be durable before the index points to it.
+   */
   private void finish(List<Move> moves, Packs.Writer writer) throws IOException {
     writer.seal();
     for (List<Move> some : Lists.partition(moves, MOVES_PER_TURN)) {
-      shelf.move(some);
+      indexedPacks.move(some);
     }
     moves.clear();
   }

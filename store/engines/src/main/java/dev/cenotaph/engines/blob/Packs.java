@@ -151,7 +151,10 @@ final class Packs {
       return append(bytes.newInput(), () -> checksum(bytes));
     }
 
-    /** Keeps the old checksum, so that damage is neither hidden nor in the way. */
+    /**
+     * Copies a blob with its old checksum, so that any damage stays detectable and does not stop
+     * the copying.
+     */
     Extent copy(Extent small) throws IOException {
       return append(readUnchecked(small).newInput(), small::checksum);
     }

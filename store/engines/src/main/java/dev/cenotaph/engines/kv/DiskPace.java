@@ -29,7 +29,10 @@ final class DiskPace extends AbstractEventListener {
   private static final double FIRST_BYTES_PER_S = 6 << 20;
   private static final double RUNS_TO_DOUBLE = 5;
 
-  /** No higher, because a refill that is not used up outlasts a fall in the rate. */
+  /**
+   * The highest rate. It is no higher because the limiter keeps an unused refill even after the
+   * rate is lowered.
+   */
   private static final long FULL_BYTES_PER_S = 1 << 30;
 
   private static final Duration REFILL = Duration.ofMillis(20);
@@ -72,7 +75,7 @@ final class DiskPace extends AbstractEventListener {
     return (long) Math.min(Math.max(rate, LEAST_FLUSH_BYTES_PER_S), FULL_BYTES_PER_S);
   }
 
-  /** Paces a database by this table of it. Null must come before the table is closed. */
+  /** Sets the table whose backlog decides the rate. Pass null before that table is closed. */
   synchronized void follow(@Nullable Table paced) {
     table = paced;
     countRuns();

@@ -16,7 +16,7 @@ import org.rocksdb.WriteOptions;
  * sequence number, a count, and for each change a tag, the table, the key and any value.
  */
 final class EncodedBatch {
-  /** In place of a value's length. */
+  /** Passed as a value's length to encode a deletion. */
   static final int DELETION = -1;
 
   private static final int COUNT_AT = Long.BYTES;

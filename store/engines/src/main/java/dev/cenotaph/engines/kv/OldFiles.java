@@ -31,7 +31,8 @@ final class OldFiles {
   OldFiles(RocksDB db, Path folder) throws IOException {
     this.db = db;
     this.folder = folder;
-    // A file that moves to the trash can slip through one listing, but not through two.
+    // Lists the folder twice, because a file that is renamed to the trash can be missed by one
+    // listing.
     left =
         Stream.of(MoreFiles.listFiles(folder), MoreFiles.listFiles(folder))
             .flatMap(List::stream)

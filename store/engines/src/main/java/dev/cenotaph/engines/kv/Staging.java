@@ -95,7 +95,10 @@ final class Staging {
     }
   }
 
-  /** The room lasts, because no other thread adds. */
+  /**
+   * Returns the key's bin with room for the change. The room cannot be taken meanwhile, because
+   * only one thread adds.
+   */
   private Bin binWithRoom(byte[] key, int valueLength) throws RocksDBException {
     Bin bin = binOf(RowKeys.hash(key));
     int bytes = Integer.BYTES + adding.recordBytes(key, valueLength);

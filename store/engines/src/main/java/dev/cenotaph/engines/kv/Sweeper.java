@@ -32,7 +32,10 @@ public final class Sweeper {
   private final Batch batch;
   private final Dependants dependants;
 
-  /** Without these, each chunk of a subject would step over all that the earlier ones deleted. */
+  /**
+   * Where each unfinished sweep stopped. Without them, each chunk of a subject would step over all
+   * that the earlier chunks deleted.
+   */
   private final Map<String, Bookmark> bookmarks = new HashMap<>();
 
   public Sweeper(Table table, Batch batch, Dependants dependants) {

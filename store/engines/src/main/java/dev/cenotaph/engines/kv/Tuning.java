@@ -28,7 +28,7 @@ import org.rocksdb.WriteOptions;
 /**
  * One database's RocksDB options. Its memory is the cache, each table's memtables, and the Bloom
  * filters: under two bytes for each subject in each file, so at most that for each row. They stay
- * out of the cache, where finding them made an absent subject twice as dear.
+ * out of the cache, where finding them doubled the cost of looking up an absent subject.
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
@@ -39,10 +39,13 @@ final class Tuning implements AutoCloseable {
 
   private static final int MEMTABLES = 12;
 
-  /** Sorted inserts do not pay for size, and this holds all the rows between two checkpoints. */
+  /**
+   * This can be large because sorted inserts do not slow down with size. It holds all the rows
+   * between two checkpoints.
+   */
   private static final long STAGED_MEMTABLE_BYTES = 240 * MIB;
 
-  /** With two, a checkpoint or a backup just after a flush stopped writes. */
+  /** With only two memtables, a checkpoint or a backup just after a flush would stall writes. */
   private static final int STAGED_MEMTABLES = 3;
 
   /**
@@ -50,7 +53,7 @@ final class Tuning implements AutoCloseable {
    */
   private static final int LZ4_ACCELERATION = 8;
 
-  /** Of all files, the trash included. */
+  /** The trash's largest share of all the files' bytes, its own included. */
   private static final double MAX_TRASH_SHARE = 0.75;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();

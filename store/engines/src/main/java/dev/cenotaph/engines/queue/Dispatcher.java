@@ -40,7 +40,10 @@ final class Dispatcher {
 
   private long floorRaisedAt;
 
-  /** Most queues never have a dead letter, and are spared a tombstone a job in that table. */
+  /**
+   * Whether any dead letter exists. Most queues have none, and so need not write a tombstone to
+   * that table for each job.
+   */
   private boolean anyDead;
 
   Dispatcher(JobTables tables, Batch batch) throws RocksDBException {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The jobs that are taken, and until when. */
 final class Leases {
-  /** One taken job. Its subject spares an acknowledgement from reading it. */
+  /** One taken job. The subject is kept here so that an acknowledgement need not read the job. */
   record Lease(long jobId, long endNanos, String subject) {}
 
   private final Map<Long, Lease> byJob = new HashMap<>();

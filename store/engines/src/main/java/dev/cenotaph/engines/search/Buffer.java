@@ -21,18 +21,18 @@ final class Buffer {
   /** Two buffers and the making of a segment take several times this. */
   private static final long MAX_BYTES = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  /** What a distinct word takes in the two dictionaries. */
+  /** The bytes that a distinct word takes in the two dictionaries. */
   private static final int TERM_BYTES = 64;
 
   final FieldBuffer text = new FieldBuffer();
 
   private final BufferedRows rows = new BufferedRows();
-  private final Chains bySubject = new Chains();
-  private final Chains byId = new Chains();
+  private final HashChains bySubject = new HashChains();
+  private final HashChains byId = new HashChains();
   private final ShortWords shortWords = new ShortWords(text);
   private final BytesRef spare = new BytesRef();
 
-  /** An overwritten document keeps its bit. */
+  /** Which documents are live. An overwritten document stays live here. */
   private final FixedBitSet live = new FixedBitSet(MAX_DOCUMENTS);
 
   private long valueBytes;
@@ -47,8 +47,8 @@ final class Buffer {
 
     int doc = rows.size();
     rows.add(put);
-    bySubject.add(Chains.hash(rows.subject(doc, spare)));
-    byId.add(Chains.hash(rows.id(doc, spare)));
+    bySubject.add(HashChains.hash(rows.subject(doc, spare)));
+    byId.add(HashChains.hash(rows.id(doc, spare)));
     live.set(doc);
   }
 
@@ -68,7 +68,7 @@ final class Buffer {
   /** The offset of the row's last write, if that is here. */
   OptionalLong newestOffset(BytesRef id) {
     int doc = newest(id);
-    return doc == Chains.NONE ? OptionalLong.empty() : OptionalLong.of(rows.offset(doc));
+    return doc == HashChains.NONE ? OptionalLong.empty() : OptionalLong.of(rows.offset(doc));
   }
 
   /** Keeps the memory for the next documents, so no view may still be in use. */
@@ -97,8 +97,8 @@ final class Buffer {
   }
 
   private int newest(BytesRef id) {
-    int doc = byId.newest(Chains.hash(id));
-    while (doc != Chains.NONE && !rows.id(doc, spare).bytesEquals(id)) {
+    int doc = byId.newest(HashChains.hash(id));
+    while (doc != HashChains.NONE && !rows.id(doc, spare).bytesEquals(id)) {
       doc = byId.before(doc);
     }
     return doc;
@@ -106,10 +106,12 @@ final class Buffer {
 
   private int visit(Selection selection, IntConsumer visitor) {
     boolean oneRow = selection.field().equals(Documents.ID);
-    Chains chains = oneRow ? byId : bySubject;
+    HashChains chains = oneRow ? byId : bySubject;
     BytesRef term = selection.term();
     int visited = 0;
-    for (int doc = chains.newest(Chains.hash(term)); doc != Chains.NONE; doc = chains.before(doc)) {
+    for (int doc = chains.newest(HashChains.hash(term));
+        doc != HashChains.NONE;
+        doc = chains.before(doc)) {
       if (live.get(doc)
           && rows.generation(doc) <= selection.throughGeneration()
           && (oneRow ? rows.id(doc, spare) : rows.subject(doc, spare)).bytesEquals(term)) {

@@ -85,7 +85,7 @@ final class BufferedRows {
     return fields[ROW_LONGS * doc + OFFSET];
   }
 
-  /** Fills and returns the spare. */
+  /** Reads the document's subject into {@code spare}, and returns that. */
   BytesRef id(int doc, BytesRef spare) {
     spare.bytes = ids;
     spare.offset = (int) fields[ROW_LONGS * doc + ID_AT];
@@ -93,7 +93,7 @@ final class BufferedRows {
     return spare;
   }
 
-  /** Fills and returns the spare. */
+  /** Reads the document's subject into {@code spare}, and returns that. */
   BytesRef subject(int doc, BytesRef spare) {
     id(doc, spare).length = (int) (fields[ROW_LONGS * doc + LENGTHS] >>> Integer.SIZE);
     return spare;

@@ -62,7 +62,10 @@ final class Expunger extends FilterMergePolicy {
     return merges;
   }
 
-  /** Moves the index's reader and its commit on, since both keep files alive. */
+  /**
+   * Refreshes the index's reader and commits, since an old reader or an old commit keeps files on
+   * disk.
+   */
   private static SegmentInfos save(LuceneIndex index, IndexWriter writer) throws IOException {
     index.refresh();
     index.commit();
@@ -72,7 +75,8 @@ final class Expunger extends FilterMergePolicy {
 
   private boolean hasOldFilesBesides(SegmentInfos saved, IndexWriter writer) throws IOException {
     Set<String> live = saved.asList().stream().map(segment -> segment.info.name).collect(toSet());
-    // A file that moves to the trash can slip through one listing, but not through two.
+    // Lists the folder twice, because a file that is renamed to the trash can be missed by one
+    // listing.
     Directory files = writer.getDirectory();
     return Stream.of(files.listAll(), files.listAll())
         .flatMap(Arrays::stream)

@@ -9,8 +9,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
 
 /**
- * A sealed buffer as its segment is to have it: the live documents that have not been overwritten,
- * in order of id. A subject's documents then lie together, and so do the ids that are written.
+ * A sealed buffer, rearranged as its segment will store it: the live documents that have not been
+ * overwritten, sorted by id. A subject's documents are then adjacent.
  */
 final class Inversion {
   private final BytesRefHash words;

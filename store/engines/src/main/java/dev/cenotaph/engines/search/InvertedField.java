@@ -20,13 +20,13 @@ final class InvertedField extends Terms {
   /** Where each term's occurrences end, which is where those of the next start. */
   private final int[] ends;
 
-  /** A document above a position. */
+  /** Each has the document in its high bits and the position in its low bits. */
   private final long[] occurrences;
 
   /** Terms by rank. */
   record SortedTerms(int size, Lookup lookup) {
     interface Lookup {
-      /** May fill and return the spare. */
+      /** The term of this rank. It may be returned in {@code spare}. */
       BytesRef get(int rank, BytesRef spare);
     }
   }

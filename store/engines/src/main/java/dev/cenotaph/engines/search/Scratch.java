@@ -6,8 +6,9 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
- * Memory that each segment's making takes over from the last. Allocated afresh, it would pass
- * through the old generation and make the heap grow and shrink, and writes would wait for that.
+ * Scratch memory that is reused from one segment build to the next. If it were allocated afresh, it
+ * would pass through the old generation and make the heap grow and shrink, and writes would wait
+ * for that.
  */
 final class Scratch {
   final BufferedRows sortedRows = new BufferedRows();
@@ -21,18 +22,18 @@ final class Scratch {
   private final List<ByteBuffer> blocks = new ArrayList<>();
   private int blocksInUse;
 
-  /** One array. */
+  /** One reusable array. */
   static final class Longs {
     private long[] array = {};
 
-    /** It is not cleared. */
+    /** An array of at least this length, with whatever it held before. */
     long[] atLeast(int count) {
       array = ArrayUtil.growNoCopy(array, count);
       return array;
     }
   }
 
-  /** At least this long, and not cleared. */
+  /** An array of at least this length, with whatever it held before. */
   int[] tokens(int count) {
     tokens = ArrayUtil.growNoCopy(tokens, count);
     return tokens;

@@ -18,7 +18,7 @@ final class TermSort {
   private final SortedTerms.Lookup terms;
   private final BytesRef spare = new BytesRef();
 
-  /** Some bytes of a term, above its number. */
+  /** Each has some bytes of a term in its high bits and the term's number in its low bits. */
   private final long[] keys;
 
   private TermSort(long[] keys, SortedTerms.Lookup terms) {

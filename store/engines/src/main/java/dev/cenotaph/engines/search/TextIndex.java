@@ -52,7 +52,9 @@ final class TextIndex implements Closeable {
   private final LuceneIndex index;
   private final ThreadLoop thread = new ThreadLoop("search-indexer");
 
-  /** While any runs, it may be reading a buffer that has since been indexed. */
+  /**
+   * The number of running queries. One may still be reading a buffer that has since been indexed.
+   */
   private final AtomicInteger queries = new AtomicInteger();
 
   // All guarded by this.

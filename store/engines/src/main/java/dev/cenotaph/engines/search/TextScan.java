@@ -3,7 +3,7 @@ package dev.cenotaph.engines.search;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.engines.Sightings;
+import dev.cenotaph.engines.ScannedRows;
 import dev.cenotaph.participant.RowScan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +31,10 @@ import org.apache.lucene.util.IOConsumer;
 record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
   private static final String MARK = "t";
 
-  /** Terms are not spread evenly, so nothing says how far a pass has come. */
+  /**
+   * The share of a pass that is reported as covered. Terms are not spread evenly, so the true share
+   * is unknown.
+   */
   private static final double COVERED = 0.5;
 
   private record Hit(LeafReader segment, int doc, Documents.Source source) {}
@@ -43,7 +46,7 @@ record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
     }
     String group = cursor.isEmpty() ? MARK : cursor;
     checkArgument(group.startsWith(MARK), "The cursor is not from this scan");
-    Sightings seen = new Sightings(limit);
+    ScannedRows seen = new ScannedRows(limit);
     DirectoryReader reader = index.acquire();
     try {
       TermsEnum terms = subjects(reader);
@@ -108,7 +111,7 @@ record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
     return terms == null ? TermsEnum.EMPTY : terms.iterator();
   }
 
-  private static void read(DirectoryReader reader, String group, Sightings seen)
+  private static void read(DirectoryReader reader, String group, ScannedRows seen)
       throws IOException {
     ByteString locator = ByteString.copyFromUtf8(group);
     visit(reader, group, hit -> seen.add(sighting(hit, locator)));

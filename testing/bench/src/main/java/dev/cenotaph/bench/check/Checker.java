@@ -17,18 +17,18 @@ import java.util.concurrent.Semaphore;
 public final class Checker {
   private static final int HEAP_PER_FILE_BYTE = 16;
 
-  private final Setting setting;
+  private final CheckContext context;
   private final int heapKib = (int) Math.min(Runtime.getRuntime().maxMemory() >> 11, 4 << 20);
   private final Semaphore freeKib = new Semaphore(heapKib, true);
 
-  private Checker(Setting setting) {
-    this.setting = setting;
+  private Checker(CheckContext context) {
+    this.context = context;
   }
 
   public static Findings check(History history) throws IOException {
-    Checker checker = new Checker(new Setting(history.manifest()));
+    Checker checker = new Checker(new CheckContext(history.manifest()));
     history.parts().parallelStream().forEach(checker::checkPart);
-    return checker.setting.findings();
+    return checker.context.findings();
   }
 
   private void checkPart(Path part) {
@@ -53,12 +53,12 @@ public final class Checker {
       }
       List<Event> ofSubject = events.subList(from, to);
       Timeline timeline = new Timeline(ofSubject);
-      new ErasureRules(setting, timeline).check(ofSubject);
-      new RefusalRules(setting, timeline).check(ofSubject);
-      new ProofRules(setting, timeline).check(ofSubject);
-      new ReadRules(setting, timeline).check(ofSubject);
-      new RowRules(setting, timeline).check(ofSubject);
+      new ErasureRules(context, timeline).check(ofSubject);
+      new RefusalRules(context, timeline).check(ofSubject);
+      new ProofRules(context, timeline).check(ofSubject);
+      new ReadRules(context, timeline).check(ofSubject);
+      new RowRules(context, timeline).check(ofSubject);
     }
-    setting.findings().checked(events.size());
+    context.findings().checked(events.size());
   }
 }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** What must hold for one subject once an erasure is acknowledged, and once it is complete. */
-record ErasureRules(Setting setting, Timeline timeline) {
+record ErasureRules(CheckContext context, Timeline timeline) {
   private static final String AUTHORITY = "authority";
 
   void check(List<Event> events) {
@@ -30,24 +30,24 @@ record ErasureRules(Setting setting, Timeline timeline) {
       if (event instanceof Write write) {
         if (write.outcome() == Outcome.ACCEPTED
             && timeline.surelyErased(write.generation(), write.sentUs())) {
-          setting.report(Violation.STALE_WRITE_ACCEPTED, write.store(), write);
+          context.report(Violation.STALE_WRITE_ACCEPTED, write.store(), write);
         }
       } else if (event instanceof Served served) {
         if (timeline.surelyErased(served.generation(), served.sentUs())) {
-          setting.report(Violation.ERASED_DATA_SERVED, served.store(), served);
+          context.report(Violation.ERASED_DATA_SERVED, served.store(), served);
         }
       } else if (event instanceof Row row) {
         if (timeline.surelyErased(row.generation(), NEVER)) {
-          setting.report(Violation.ERASED_DATA_SERVED, row.store(), row);
+          context.report(Violation.ERASED_DATA_SERVED, row.store(), row);
         }
       } else if (event instanceof Erase erase) {
         if (erase.ackedUs() != NEVER
             && erase.erasureId() != timeline.at(erase.generation()).erasureId) {
-          setting.report(Violation.ERASURE_DUPLICATED, AUTHORITY, erase);
+          context.report(Violation.ERASURE_DUPLICATED, AUTHORITY, erase);
         }
       } else if (event instanceof Complete complete) {
         downThroughout(complete.subject(), complete.generation(), complete.seenUs())
-            .forEach(node -> setting.report(Violation.COMPLETE_WHILE_STORE_DOWN, node, complete));
+            .forEach(node -> context.report(Violation.COMPLETE_WHILE_STORE_DOWN, node, complete));
       } else if (event instanceof Confirmed confirmed) {
         checkConfirmed(confirmed);
       } else if (event instanceof Count count) {
@@ -62,13 +62,13 @@ record ErasureRules(Setting setting, Timeline timeline) {
   private void checkConfirmed(Confirmed confirmed) {
     downThroughout(confirmed.subject(), confirmed.generation(), confirmed.seenUs())
         .filter(node -> storeOf(node) == confirmed.store())
-        .forEach(node -> setting.report(Violation.PENDING_STORE_NOT_NAMED, node, confirmed));
+        .forEach(node -> context.report(Violation.PENDING_STORE_NOT_NAMED, node, confirmed));
   }
 
   /** The subject's owners that cannot have heard of this tombstone by the given time. */
   private Stream<String> downThroughout(int subject, long generation, long untilUs) {
     long sentUs = timeline.at(generation).sentUs;
-    return setting.outages().stream()
+    return context.outages().stream()
         .filter(outage -> outage.fromUs() < sentUs && untilUs < outage.toUs())
         .map(Outage::node)
         .filter(node -> owns(node, subject));
@@ -77,17 +77,17 @@ record ErasureRules(Setting setting, Timeline timeline) {
   private boolean owns(String node, int subject) {
     int store = storeOf(node);
     return store >= 0
-        && setting.stores().owner(store, setting.names().subject(subject))
-            == setting.stores().nodeNumber(node);
+        && context.stores().owner(store, context.names().subject(subject))
+            == context.stores().nodeNumber(node);
   }
 
   private int storeOf(String node) {
-    return setting.stores().storeOf(setting.stores().nodeNumber(node));
+    return context.stores().storeOf(context.stores().nodeNumber(node));
   }
 
   private void checkStanding(Standing standing) {
     if (standing.lapses() > 0) {
-      setting.report(Violation.ERASURE_LAPSED, standing.store(), standing);
+      context.report(Violation.ERASURE_LAPSED, standing.store(), standing);
     }
     long completeThrough = timeline.completeThrough(NEVER);
     if (standing.verifiedAtMs() == 0
@@ -95,11 +95,11 @@ record ErasureRules(Setting setting, Timeline timeline) {
         && timeline.tombstones().stream()
             .anyMatch(
                 t -> t.erasureId == standing.erasureId() && t.generation <= completeThrough)) {
-      setting.report(Violation.PENDING_STORE_NOT_NAMED, standing.store(), standing);
+      context.report(Violation.PENDING_STORE_NOT_NAMED, standing.store(), standing);
     }
     long verifiedAtMs = standing.verifiedAtMs() == 0 ? NEVER : standing.verifiedAtMs();
     if (standing.purgedAtMs() != 0 && standing.purgedAtMs() < verifiedAtMs) {
-      setting.report(Violation.PURGED_BEFORE_VERIFIED, standing.store(), standing);
+      context.report(Violation.PURGED_BEFORE_VERIFIED, standing.store(), standing);
     }
   }
 
@@ -111,7 +111,7 @@ record ErasureRules(Setting setting, Timeline timeline) {
     }
     long newer = events.stream().filter(event -> explainsRow(event, count, erasedThrough)).count();
     if (count.rows() > newer) {
-      setting.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count);
+      context.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count);
     }
   }
 
@@ -134,7 +134,7 @@ record ErasureRules(Setting setting, Timeline timeline) {
           && row.generation() > erasedThrough;
     }
     return event instanceof Write write
-        && write.store() == setting.stores().primary(count.store())
+        && write.store() == context.stores().primary(count.store())
         && write.generation() > erasedThrough
         && write.sentUs() <= count.doneUs()
         && write.mayHaveLanded();
@@ -156,7 +156,7 @@ record ErasureRules(Setting setting, Timeline timeline) {
     }
     long acknowledged = tombstones.stream().filter(t -> t.ackedUs != NEVER).count();
     if (found.count() < acknowledged || found.count() > tombstones.size()) {
-      setting.report(Violation.INTENT_MISSING, AUTHORITY, found);
+      context.report(Violation.INTENT_MISSING, AUTHORITY, found);
     }
   }
 }

@@ -7,14 +7,14 @@ import dev.cenotaph.bench.history.Event.Sealed;
 import java.util.List;
 
 /** What is signed must verify, and must agree with what clients saw. */
-record ProofRules(Setting setting, Timeline timeline) {
+record ProofRules(CheckContext context, Timeline timeline) {
   void check(List<Event> events) {
     for (Event event : events) {
       if (event instanceof Certified certificate && !agrees(certificate, events)) {
-        setting.report(Violation.CERTIFICATE_WRONG, "authority", certificate);
+        context.report(Violation.CERTIFICATE_WRONG, "authority", certificate);
       } else if (event instanceof Sealed export
           && (!export.valid() || export.refusals() < export.refusalsListed())) {
-        setting.report(Violation.AUDIT_EXPORT_BROKEN, "authority", export);
+        context.report(Violation.AUDIT_EXPORT_BROKEN, "authority", export);
       }
     }
   }
@@ -33,7 +33,7 @@ record ProofRules(Setting setting, Timeline timeline) {
                 seen ->
                     seen.generation == certificate.generation()
                         && (seen.fromSetUp || seen.erasureId == certificate.erasureId()))
-        && certificate.storesConfirmed() == setting.stores().all().count()
+        && certificate.storesConfirmed() == context.stores().all().count()
         && certificate.refusedWrites() >= whileTombstoned;
   }
 }

@@ -11,14 +11,14 @@ import java.util.List;
  * A primary answers with every live row that it had acknowledged, however recently it came back. A
  * replica may lag, and a queue's jobs come and go, so their reads are not held to this.
  */
-record ReadRules(Setting setting, Timeline timeline) {
+record ReadRules(CheckContext context, Timeline timeline) {
   void check(List<Event> events) {
     for (Event event : events) {
       if (event instanceof Listed listed
-          && setting.stores().primary(listed.store()) == listed.store()
-          && setting.stores().kind(listed.store()) != StoreKind.QUEUE
+          && context.stores().primary(listed.store()) == listed.store()
+          && context.stores().kind(listed.store()) != StoreKind.QUEUE
           && listed.rows() < liveKeys(listed, events)) {
-        setting.report(Violation.STALE_READ, listed.store(), listed);
+        context.report(Violation.STALE_READ, listed.store(), listed);
       }
     }
   }

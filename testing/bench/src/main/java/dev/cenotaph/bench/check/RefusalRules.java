@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One subject's refusals are all deserved, and match its audit events one for one. */
-record RefusalRules(Setting setting, Timeline timeline) {
+record RefusalRules(CheckContext context, Timeline timeline) {
   private record EventId(int node, long bootId, long sequence) {
     EventId(Refusal refusal) {
       this(refusal.node(), refusal.bootId(), refusal.sequence());
@@ -29,7 +29,7 @@ record RefusalRules(Setting setting, Timeline timeline) {
     Map<EventId, Audited> unclaimed = new HashMap<>();
     for (Event event : events) {
       if (event instanceof Write write && write.outcome() == Outcome.INVALID) {
-        setting.report(Violation.LIVE_WRITE_REFUSED, write.store(), write);
+        context.report(Violation.LIVE_WRITE_REFUSED, write.store(), write);
       } else if (event instanceof Refused refused) {
         refusals.add(refused);
       } else if (event instanceof Audited audited
@@ -70,7 +70,7 @@ record RefusalRules(Setting setting, Timeline timeline) {
     }
     for (Audited audited : unclaimed) {
       Refusal refusal = audited.refusal();
-      int store = setting.stores().storeOf(refusal.node());
+      int store = context.stores().storeOf(refusal.node());
       if (!unanswered.remove(new Cause(store, refusal.observed()))) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
       }
@@ -78,6 +78,6 @@ record RefusalRules(Setting setting, Timeline timeline) {
   }
 
   private void report(Violation violation, Refusal refusal, Event evidence) {
-    setting.report(violation, setting.stores().node(refusal.node()).name(), evidence);
+    context.report(violation, context.stores().node(refusal.node()).name(), evidence);
   }
 }

@@ -16,14 +16,14 @@ import java.util.List;
  * used in one primary store only, so the events of a key are judged together, for each copy.
  */
 final class RowRules {
-  private final Setting setting;
+  private final CheckContext context;
   private final Timeline timeline;
   private final List<Write> writes = new ArrayList<>();
   private final List<Row> rows = new ArrayList<>();
   private final List<JobDone> jobs = new ArrayList<>();
 
-  RowRules(Setting setting, Timeline timeline) {
-    this.setting = setting;
+  RowRules(CheckContext context, Timeline timeline) {
+    this.context = context;
     this.timeline = timeline;
   }
 
@@ -72,16 +72,16 @@ final class RowRules {
           new Row(job.subject(), job.store(), job.generation(), job.key(), job.digest()), 0);
     }
     for (Row row : rows) {
-      boolean appends = setting.stores().appends(row.store());
+      boolean appends = context.stores().appends(row.store());
       checkOrigin(row, newest == null || appends ? 0 : newest.sentUs());
       if (rowsIn(row.store()) > Math.max(1, appends ? mayHaveLanded : 1)) {
-        setting.report(Violation.ROW_CHANGED, row.store(), row);
+        context.report(Violation.ROW_CHANGED, row.store(), row);
       }
     }
     if (newest != null && jobs.isEmpty()) {
-      for (int copy : setting.stores().copies(newest.store())) {
+      for (int copy : context.stores().copies(newest.store())) {
         if (rowsIn(copy) == 0) {
-          setting.report(Violation.ACKNOWLEDGED_WRITE_LOST, copy, newest);
+          context.report(Violation.ACKNOWLEDGED_WRITE_LOST, copy, newest);
         }
       }
     }
@@ -94,9 +94,9 @@ final class RowRules {
   private void checkOrigin(Row row, long newestSentUs) {
     Violation verdict = Violation.ROW_CHANGED;
     for (Write write : writes) {
-      if (write.store() != setting.stores().primary(row.store())
+      if (write.store() != context.stores().primary(row.store())
           || write.generation() != row.generation()
-          || setting.values().digestOf(write.id(), setting.stores().kind(row.store()))
+          || context.values().digestOf(write.id(), context.stores().kind(row.store()))
               != row.digest()) {
         continue;
       }
@@ -110,7 +110,7 @@ final class RowRules {
         verdict = Violation.REFUSED_WRITE_VISIBLE;
       }
     }
-    setting.report(verdict, row.store(), row);
+    context.report(verdict, row.store(), row);
   }
 
   private int rowsIn(int store) {

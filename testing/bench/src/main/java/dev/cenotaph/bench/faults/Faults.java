@@ -64,7 +64,7 @@ public final class Faults {
             .toList();
   }
 
-  /** Fails the run as soon as a node dies unbidden. */
+  /** Fails the run as soon as a node dies that no fault killed. */
   public void watchProcesses() throws IOException, InterruptedException {
     while (true) {
       for (NodeControl control : controls) {

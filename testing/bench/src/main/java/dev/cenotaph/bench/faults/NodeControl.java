@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** One node's process under faults that may overlap: it runs again when the last one lets go. */
+/** One node's process under faults that may overlap: it runs again when the last one ends. */
 final class NodeControl {
   private static final long READY_POLL_MS = 20;
 

@@ -6,9 +6,10 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Notices the faults that someone else causes: a store node is under one while it does not answer
- * that it is ready. That is no proof of its being down, so the checker is not told. A node that
- * lacks only the authority is under none, or an outage of the authority would be excused.
+ * Detects faults that the bench did not cause. A store node counts as faulted while it does not
+ * answer that it is ready. That does not prove that it is down, so the checker is not told. A node
+ * that is only cut off from the authority does not count, or an outage of the authority would be
+ * excused.
  */
 public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
   private static final long POLL_MS = 250;

@@ -196,7 +196,7 @@ public final class Relay implements Closeable {
     try {
       socket.close();
     } catch (IOException e) {
-      // Its peer will find it broken, which is all that closing was for.
+      // The peer will see a broken connection, which is all that closing was for.
     }
   }
 

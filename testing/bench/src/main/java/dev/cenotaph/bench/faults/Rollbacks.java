@@ -38,7 +38,7 @@ public final class Rollbacks {
   private final List<Rollback> rollbacks = new CopyOnWriteArrayList<>();
 
   /**
-   * One node's return from the past.
+   * The evidence from one node's rollback to an older copy.
    *
    * @param erasedRowsInBackup at least this many: the rows counted there after set-up, of subjects
    *     erased between the copy and its return. 0 for a queue, whose rows come and go
@@ -133,7 +133,8 @@ public final class Rollbacks {
     }
     int store = run.stores.storeOf(node);
     int[] subjects = undone(rollback).mapToInt(erasure -> erasure.target.subject()).toArray();
-    // A node sweeps from both ends of its backlog, so no order of asking would suit it.
+    // Probe in random order. A node sweeps from both ends of its backlog, so any fixed order would
+    // meet swept subjects first.
     SplittableRandom random = run.random();
     while (subjects.length > 0 && recentlyDown(node)) {
       run.tasks.awaitAll(

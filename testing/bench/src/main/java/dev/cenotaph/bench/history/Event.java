@@ -68,7 +68,7 @@ public sealed interface Event {
   /** How many records of intent the audit log has for the subject at the end. */
   record Intents(int subject, long count) implements Event {}
 
-  /** What the authority says of one erasure in one store at the end. A time of 0 has not come. */
+  /** What the authority says of one erasure in one store at the end. A time of 0 means not yet. */
   record Standing(
       int subject, int store, long erasureId, long verifiedAtMs, long purgedAtMs, int lapses)
       implements Event {}
@@ -83,7 +83,10 @@ public sealed interface Event {
       long refusedWrites)
       implements Event {}
 
-  /** The audit export's verdict and its refusals, beside those listed before it. Of no subject. */
+  /**
+   * The audit export's verdict and its refusals, beside those listed before it. It belongs to no
+   * subject.
+   */
   record Sealed(int subject, boolean valid, long refusals, long refusalsListed) implements Event {}
 
   /** The ways in which rows leave a store. */

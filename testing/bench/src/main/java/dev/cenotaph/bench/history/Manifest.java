@@ -6,7 +6,8 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import java.util.List;
 
 /**
- * What a history's events leave unsaid. It is written last, so a history without one is unfinished.
+ * The facts about a run that are not in its events. It is written last, so a history without one is
+ * unfinished.
  *
  * @param run the tag in the run's subject ids
  */

@@ -187,7 +187,7 @@ public final class ErasureTraffic {
     }
   }
 
-  /** No answer breaks no promise. */
+  /** Checks a partial erasure's pending stores. Getting no answer is not a violation. */
   private void lookIfPartial(Erasure erasure, long id) {
     if (erasure.completeUs == NEVER && !stopped) {
       run.tasks.watch(

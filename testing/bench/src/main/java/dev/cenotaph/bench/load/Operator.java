@@ -7,7 +7,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.function.Consumer;
 
-/** The operator's commands, which the command line lends to the bench. Each blocks, or throws. */
+/** The operator's commands, as the command line implements them. Each blocks, or throws. */
 public interface Operator {
   void audit(String subject, Consumer<JsonNode> events) throws IOException;
 

@@ -128,7 +128,7 @@ public final class Probes {
     run.history.add(new Event.Served(subject, store, via, generation, sentUs, run.clock.nowUs()));
   }
 
-  /** Asks every store whose node is not known to be down. No answer breaks no promise. */
+  /** Asks every store whose node is not known to be down. Getting no answer is not a violation. */
   private CompletableFuture<Void> everywhere(int subject, IntFunction<CompletableFuture<?>> ask) {
     String id = run.names.subject(subject);
     return CompletableFuture.allOf(

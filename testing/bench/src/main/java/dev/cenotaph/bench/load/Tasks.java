@@ -59,8 +59,8 @@ public final class Tasks implements AutoCloseable {
   }
 
   /**
-   * For what follows a rare request. Its first run loads classes for tens of milliseconds, which on
-   * a network thread would count against every write on that thread.
+   * Runs the follow-up to a rare request on another thread. Its first run loads classes for tens of
+   * milliseconds, which on a network thread would count against every write on that thread.
    */
   void aside(Runnable step) {
     watch(CompletableFuture.runAsync(step, aside));
@@ -140,7 +140,8 @@ public final class Tasks implements AutoCloseable {
     timer.shutdownNow();
     aside.shutdownNow();
     threads.shutdownNow();
-    // One that is still running by then is stuck in a request, and is a daemon.
+    // A thread that is still running by then is stuck in a request. It is a daemon, so it can be
+    // left.
     boolean unused =
         Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(10));
   }

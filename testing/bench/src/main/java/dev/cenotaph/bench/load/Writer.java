@@ -23,7 +23,10 @@ public final class Writer {
   private static final long FIRST_BACKOFF_US = 5_000;
   private static final long LONGEST_BACKOFF_US = 320_000;
 
-  /** Past these, a write fails at once: an app's memory is bounded, and it spares a dead node. */
+  /**
+   * With this many retries pending for a node, a write fails at once. That bounds memory, as an app
+   * must, and limits the load on a dead node.
+   */
   private static final int RETRIES_PER_NODE = 500_000;
 
   private static final int RETRIES_PER_DOWN_NODE = 5_000;

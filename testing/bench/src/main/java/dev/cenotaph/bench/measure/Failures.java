@@ -23,7 +23,7 @@ public final class Failures {
     }
   }
 
-  /** A poll sent at this time found the node serving, so the failures before it stand. */
+  /** A poll sent at this time found the node serving, so the failures before it count. */
   public void served(int node, long askedUs) {
     recent(node).removeIf(failure -> failure.atUs() < askedUs);
   }

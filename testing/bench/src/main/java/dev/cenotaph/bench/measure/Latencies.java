@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** A distribution of durations that many threads add to without meeting. */
+/** A distribution of durations that many threads add to without contention. */
 public final class Latencies {
   private static final int DIGITS = 3;
   private static final int STRIPES = 32;

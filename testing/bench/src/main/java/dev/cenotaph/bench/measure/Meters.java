@@ -27,7 +27,7 @@ public final class Meters {
   public final LongAdder jobsDone = new LongAdder();
   public final List<Window> windows = new CopyOnWriteArrayList<>();
 
-  /** Over the whole run, as are the rest. */
+  /** This and the counters below cover the whole run. */
   public final LongAdder accepted = new LongAdder();
 
   public final LongAdder retries = new LongAdder();

@@ -59,7 +59,7 @@ public final class ProcessMeter {
         }
       }
     } catch (IOException ended) {
-      // The sample before stands.
+      // Keep the previous sample.
     }
   }
 }

@@ -7,7 +7,8 @@ import java.util.UUID;
 
 /**
  * Turns the numbers of subjects and keys into ids, and back. Subject ids hold the run's tag, so
- * runs on one cluster do not meet. An id that would miss the run's slice is salted until it hits.
+ * runs on one cluster share no subject. An id that would miss the run's slice is salted until it
+ * hits.
  */
 public final class Names {
   /** The number of a subject or key that this run did not make. */

@@ -67,7 +67,10 @@ public class RecoverCommand extends NodeCommand {
     }
   }
 
-  /** The name for the audit log. No node that could check the token is serving. */
+  /**
+   * The operator's name for the audit log. It is looked up locally, because no node is serving that
+   * could check the token.
+   */
   final String operator(NodeConfig config) {
     return SavedTokens.load(config)
         .authenticate("Bearer " + token(clusterFile()))

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import dev.cenotaph.cli.remote.HttpApi;
-import dev.cenotaph.launcher.Amendments;
+import dev.cenotaph.launcher.ClusterEdits;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.Topology;
@@ -76,7 +76,7 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           clusterFile().caPem() == null,
           "Add %s to the topology, and run \"cenotaph init\" again first",
           store);
-      Amendments.addStore(Layout.open(dir), described(map));
+      ClusterEdits.addStore(Layout.open(dir), described(map));
     } else if (kind != null || primary != null) {
       StoreSpec laidOut = map.store(store);
       StoreSpec asked = described(map);
@@ -94,9 +94,9 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           clusterFile().caPem() == null,
           "Give %s a standby in the topology, and run \"cenotaph init\" again",
           store);
-      Amendments.addStandby(Layout.open(dir), store);
+      ClusterEdits.addStandby(Layout.open(dir), store);
     }
-    JsonNode added = api.post("/v1/stores", Amendments.joinOf(dir, store));
+    JsonNode added = api.post("/v1/stores", ClusterEdits.joinOf(dir, store));
     String restart =
         gainsStandby && !isNew
             ? "\nFirst restart the running agent, and the authority's nodes and the apps one by one,"

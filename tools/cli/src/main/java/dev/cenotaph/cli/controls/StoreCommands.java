@@ -7,7 +7,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
-import dev.cenotaph.launcher.Amendments;
+import dev.cenotaph.launcher.ClusterEdits;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -152,7 +152,7 @@ public final class StoreCommands {
             .map(NodeSpec::name)
             .filter(node -> !layout.isAgent(node))
             .forEach(cluster::stop);
-        Amendments.removeStore(layout, store);
+        ClusterEdits.removeStore(layout, store);
         advice = "Its data is still under " + dir.resolve("nodes") + ", for you to destroy.";
       }
       print(retired, store + " is retired. " + advice);

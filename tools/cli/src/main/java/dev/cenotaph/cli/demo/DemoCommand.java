@@ -41,20 +41,20 @@ public final class DemoCommand implements Callable<Integer> {
     Topology topology = Topology.standard();
     Plan plan = new Plan(topology, basePort == null ? Ports.findFree(topology) : basePort);
     Narrator narrator = new Narrator(spec.commandLine().getOut());
-    Stage stage = new Stage(keep);
-    try (ExitGuard ignored = new ExitGuard(stage::clear)) {
+    DemoCluster demoCluster = new DemoCluster(keep);
+    try (ExitGuard ignored = new ExitGuard(demoCluster::clear)) {
       narrator.chapter("Start 3 authority nodes and 14 stores, each its own process");
-      Layout layout = stage.open(plan);
+      Layout layout = demoCluster.open(plan);
       narrator.say(
           "%d processes are serving, with their files in %s.", layout.nodes().size(), layout.dir());
       try (CenotaphClient app =
               new CenotaphClient(layout.cluster(), layout.cluster().tokens().writer());
           Operator operator = new Operator(layout.cluster());
           Business business = new Business(app, layout.cluster().stores())) {
-        new Story(narrator, stage, operator, business).tell();
+        new Story(narrator, demoCluster, operator, business).tell();
       } catch (IOException | RuntimeException e) {
         // After Ctrl-C, whatever failed did so because the cluster was taken away.
-        stage.checkNotCleared();
+        demoCluster.checkNotCleared();
         throw e;
       }
     }

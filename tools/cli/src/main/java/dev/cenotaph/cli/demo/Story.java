@@ -29,7 +29,7 @@ final class Story {
   private static final int LATE_ROWS = 25;
 
   private final Narrator narrator;
-  private final Stage stage;
+  private final DemoCluster demoCluster;
   private final Operator operator;
   private final Business business;
   private final List<Customer> customers =
@@ -38,9 +38,9 @@ final class Story {
   private final Customer second = customers.get(1);
   private final List<Customer> bystanders = customers.subList(2, customers.size());
 
-  Story(Narrator narrator, Stage stage, Operator operator, Business business) {
+  Story(Narrator narrator, DemoCluster demoCluster, Operator operator, Business business) {
     this.narrator = narrator;
-    this.stage = stage;
+    this.demoCluster = demoCluster;
     this.operator = operator;
     this.business = business;
   }
@@ -51,11 +51,11 @@ final class Story {
     race(worker);
     outage();
     restore();
-    Aftercare aftercare = new Aftercare(narrator, stage, operator, first);
+    PatrolChapters aftercare = new PatrolChapters(narrator, demoCluster, operator, first);
     aftercare.plant(REPLICA);
     aftercare.purge(PRIMARY, bystanders.get(0));
     proof();
-    new Papers(narrator, operator.api()).show(first, second);
+    new ProofChapter(narrator, operator.api()).show(first, second);
   }
 
   private Business.StalledWorker load() throws IOException {
@@ -136,7 +136,7 @@ final class Story {
             + second.id()
             + ") asks to be forgotten");
     business.expectOutage(STOPPED_STORE);
-    stage.kill(node(STOPPED_STORE));
+    demoCluster.kill(node(STOPPED_STORE));
     EraseResult erasure = operator.erase(second);
     narrator.await(
         "the other stores", () -> operator.progress(erasure).getPendingStoresCount() <= 1);
@@ -146,9 +146,9 @@ final class Story {
         "Erasure %d stays partial, and names what it waits for: %s.",
         erasure.getErasureId(),
         pending);
-    stage.start(node(STOPPED_STORE));
+    demoCluster.start(node(STOPPED_STORE));
     narrator.say("Started %s again.", STOPPED_STORE);
-    narrator.await(STOPPED_STORE + " to serve", () -> stage.serves(node(STOPPED_STORE)));
+    narrator.await(STOPPED_STORE + " to serve", () -> demoCluster.serves(node(STOPPED_STORE)));
     narrator.await("the erasure to complete", operator.completion(erasure));
     narrator.await("every store to answer", () -> operator.count(second).unknown().isEmpty());
     narrator.check(gone(second), "The erasure completes by itself, and every store counts 0 rows.");
@@ -157,10 +157,10 @@ final class Story {
   private void restore() throws IOException {
     narrator.chapter(REPLICA + " is restored from the backup taken before both erasures");
     String node = node(REPLICA);
-    stage.kill(node);
-    stage.restore(node);
+    demoCluster.kill(node);
+    demoCluster.restore(node);
     long primaryEnd = operator.figure(node(PRIMARY), "durable_offset");
-    stage.start(node);
+    demoCluster.start(node);
     LongAdder reads = new LongAdder();
     LongAdder rowsServed = new LongAdder();
     narrator.await(
@@ -169,7 +169,7 @@ final class Story {
           reads.increment();
           Optional<Integer> rows = read(REPLICA, first);
           rows.ifPresent(rowsServed::add);
-          return stage.serves(node)
+          return demoCluster.serves(node)
               && rows.isPresent()
               && operator.figure(node, "applied_offset") >= primaryEnd;
         });

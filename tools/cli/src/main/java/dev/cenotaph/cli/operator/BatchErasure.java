@@ -87,7 +87,10 @@ final class BatchErasure {
     }
   }
 
-  /** Gives healthy stores a moment, so that a mistyped id shows even when nobody waits. */
+  /**
+   * Waits briefly for healthy stores, so that a mistyped id is noticed even when the command does
+   * not wait for completion.
+   */
   void linger() throws InterruptedException, ExecutionException {
     if (answers.size() <= Limits.SUBJECTS_PER_CALL) {
       completion().completeOnTimeout(null, LINGER.toMillis(), TimeUnit.MILLISECONDS).get();

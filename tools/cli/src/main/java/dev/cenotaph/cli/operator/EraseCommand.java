@@ -164,7 +164,7 @@ public final class EraseCommand extends ClusterCommand {
   private void ask(List<String> subjects) throws IOException {
     List<RowCounts> all =
         preview(subjects.subList(0, Math.min(subjects.size(), PREVIEWS_BEFORE_ASKING)));
-    // Those with a warning go first, so that a long list cannot hide them.
+    // Subjects with a warning are listed first, so that a long list cannot hide them.
     all.stream()
         .sorted(Comparator.comparing(counts -> counts.warnings().isEmpty()))
         .limit(PREVIEWS_SHOWN)

@@ -54,7 +54,7 @@ final class ErasureText {
     return String.join("\n", lines);
   }
 
-  /** What keeps an erasure from meaning that the person is gone. */
+  /** The warnings that a complete erasure may not mean that the person's data is gone. */
   static List<String> cautions(boolean nothingFound, List<String> unconfirmed, JsonNode retained) {
     List<String> cautions = new ArrayList<>(InspectionText.retained(retained));
     if (nothingFound) {

@@ -110,7 +110,10 @@ public final class StatusCommand extends ClusterCommand {
         : new NodeState(node.name(), node.store(), node.http(), node.serving(), problem);
   }
 
-  /** None if the authority does not answer: the nodes' own states matter most just then. */
+  /**
+   * The stores, or none if the authority does not answer, since that is when the nodes' own states
+   * matter most.
+   */
   private static JsonNode stores(HttpApi api, List<NodeState> nodes) {
     long serving = nodes.stream().filter(node -> node.store() == null && node.serving()).count();
     long members = nodes.stream().filter(node -> node.store() == null).count();

@@ -16,14 +16,14 @@ import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a file's layout, and hands the cells that should hold ids to {@link Findings}. */
-final class Reading {
+final class LayoutReader {
   private static final String UNPAIRED = "the quotes that start here do not pair up";
 
   private final List<String> lines;
   private final @Nullable String column;
   private final Findings found = new Findings();
 
-  Reading(List<String> lines, @Nullable String column) {
+  LayoutReader(List<String> lines, @Nullable String column) {
     this.lines = lines;
     this.column = column;
   }
@@ -51,7 +51,7 @@ final class Reading {
       found.flaw(
           header.line(),
           "beside %s, %s may hold the titles of messages; %s"
-              .formatted(quoteAll(header.rivals()), name, Doubts.NAME_THE_COLUMN));
+              .formatted(quoteAll(header.rivals()), name, SuspectIds.NAME_THE_COLUMN));
     } else if (header.names().size() == 1) {
       readList(header);
     } else {
@@ -76,7 +76,7 @@ final class Reading {
     long idLike = above.stream().filter(n -> !idIn(header, line(n)).isEmpty()).count();
     for (int n : above) {
       String id = idIn(header, line(n));
-      if (!id.isEmpty() && (idLike > 1 || Doubts.hasDigit(id))) {
+      if (!id.isEmpty() && (idLike > 1 || SuspectIds.hasDigit(id))) {
         found.flaw(
             n,
             "%s is above the header on line %d, but could be an id; move it below or delete it"
@@ -114,7 +114,7 @@ final class Reading {
             n,
             quote(text)
                 + " may be several columns. If so, give the file a header and "
-                + Doubts.NAME_THE_COLUMN
+                + SuspectIds.NAME_THE_COLUMN
                 + "; if it is one id, put it in double quotes");
         if (header == null && n == 1) {
           // The file is a table, and every later line would only say the same.
@@ -162,8 +162,9 @@ final class Reading {
       found.flaw(n, "this looks like a second, different header; give each table its own file");
     } else if (cells.size() < width && Cells.DELIMITER.matchesAnyOf(id)) {
       found.flaw(n, quote(id) + " seems to use another delimiter than the header");
-    } else if (header.mayNameTitles() && Doubts.isTitle(id) && Doubts.about(id).isEmpty()) {
-      found.flaw(n, quote(id) + " looks like the title of a message; " + Doubts.NAME_THE_COLUMN);
+    } else if (header.mayNameTitles() && SuspectIds.isTitle(id) && SuspectIds.about(id).isEmpty()) {
+      found.flaw(
+          n, quote(id) + " looks like the title of a message; " + SuspectIds.NAME_THE_COLUMN);
     } else {
       found.cell(n, id);
     }

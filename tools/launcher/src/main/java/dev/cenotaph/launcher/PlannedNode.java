@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One node of a topology, before it has an address. The store is null for an authority node. */
-record Place(String name, @Nullable String store, int shard) {
-  static Place of(NodeSpec node) {
-    return new Place(node.name(), node.store(), node.shard());
+/**
+ * One node of a topology, before it is given an address. The store is null for an authority node.
+ */
+record PlannedNode(String name, @Nullable String store, int shard) {
+  static PlannedNode of(NodeSpec node) {
+    return new PlannedNode(node.name(), node.store(), node.shard());
   }
 
   int ports() {

@@ -4,8 +4,11 @@ import dev.cenotaph.authority.audit.v1.Zone;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sums up entries by zone, a fixed stretch of one log, so that searches can skip most zones. */
-final class Zones {
+/**
+ * Builds the audit trail's zone maps. A zone is a fixed range of one log, and its summary lets a
+ * search skip it if it can hold no match.
+ */
+final class ZoneMaps {
   static final int ENTRIES = 16_384;
 
   private final List<Zone.Builder> zones = new ArrayList<>();

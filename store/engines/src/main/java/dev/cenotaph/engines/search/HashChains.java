@@ -5,16 +5,19 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
 /**
- * Finds a buffer's documents by the hash of a name, newest first. Adding one compares nothing, so
- * the processor never waits for its cache misses.
+ * A chained hash table that finds a buffer's documents by the hash of a name, newest first. Adding
+ * one compares nothing, so the processor never waits for its cache misses.
  */
-final class Chains {
+final class HashChains {
   static final int NONE = -1;
 
   /** One more than the newest document of each bucket. */
   private int[] heads = new int[16];
 
-  /** For each document, its hash above the document before it in its bucket. */
+  /**
+   * For each document, its hash in the high bits and the previous document of its bucket in the low
+   * bits.
+   */
   private long[] links = new long[heads.length];
 
   private int size;

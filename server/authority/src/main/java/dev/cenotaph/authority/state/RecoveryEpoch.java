@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 
-/** The time since the authority's last recovery, or since its first start. */
-record Era(Stamp began) {
+/** The period since the authority's last recovery, or since its first start. */
+record RecoveryEpoch(Stamp began) {
   /** Rises with each recovery; 0 before the first. */
   long number() {
     return began.getRevision();
@@ -32,8 +32,9 @@ record Era(Stamp began) {
   }
 
   /**
-   * Lets the processes that answered the recovery go on as their nodes, and no others. Numbers take
-   * no leap, because a store compares its own with its log's count of starts.
+   * Adopts the processes that answered the recovery as their nodes' current incarnations, and no
+   * others. Incarnation numbers are not advanced, because a store compares its own with its log's
+   * count of starts.
    */
   static void seat(List<FenceCopyReply> running, Registry registry, List<NodeState> nodes) {
     Map<Integer, FenceCopyReply> answers = new HashMap<>();

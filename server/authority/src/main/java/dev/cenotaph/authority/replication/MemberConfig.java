@@ -7,11 +7,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A node's place in one group.
+ * A node's configuration as a member of one Raft group.
  *
  * @param slot which of a node's Raft addresses the group uses
  */
-record Seat(NodeConfig config, String group, int slot, SnapshotInterval snapshots) {
+record MemberConfig(NodeConfig config, String group, int slot, SnapshotInterval snapshots) {
   /** A snapshot is taken when this many commands, or bytes of them, follow the last one. */
   record SnapshotInterval(long commands, long bytes) {
     static final SnapshotInterval DEFAULT = new SnapshotInterval(50_000, 64 << 20);

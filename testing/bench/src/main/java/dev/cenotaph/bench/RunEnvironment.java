@@ -24,12 +24,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A run's own folder, and the cluster that it uses: a fresh one in that folder, or one given. */
-final class Site {
+final class RunEnvironment {
   private final Options options;
   private final Path folder;
   private @Nullable Machine machine;
 
-  Site(Options options) throws IOException {
+  RunEnvironment(Options options) throws IOException {
     this.options = options;
     Path parent =
         Objects.requireNonNullElse(options.dir(), Path.of(System.getProperty("java.io.tmpdir")));
@@ -57,7 +57,7 @@ final class Site {
         : Objects.requireNonNull(given.toAbsolutePath().getParent());
   }
 
-  /** Null if the bench has no hand on the cluster's processes. */
+  /** Null if the bench does not control the cluster's processes. */
   synchronized @Nullable Machine machine() {
     return machine;
   }
@@ -73,7 +73,7 @@ final class Site {
     return cluster;
   }
 
-  /** Kills a fresh cluster. A given one is left running, with no fault still upon it. */
+  /** Kills a fresh cluster. A given one is left running, with every fault undone. */
   synchronized void release() {
     if (machine == null) {
       return;

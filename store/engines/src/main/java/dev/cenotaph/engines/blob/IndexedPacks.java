@@ -12,8 +12,11 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** Changes the index and the packs together, for the engine loop and the collector in turn. */
-final class Shelf {
+/**
+ * Updates the index and the packs together under one lock, which the engine loop and the collector
+ * share.
+ */
+final class IndexedPacks {
   /** A row as the index had it, and the place of a copy of its bytes. */
   record Move(StoredRow from, Extent to) {}
 
@@ -22,7 +25,7 @@ final class Shelf {
   private final Packs.Writer writer;
   private final Lock turn = new ReentrantLock(true);
 
-  Shelf(RowEngine index, Packs packs) {
+  IndexedPacks(RowEngine index, Packs packs) {
     this.index = index;
     this.packs = packs;
     writer = packs.new Writer();

@@ -12,8 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
-/** Renders the next few pieces of a long answer side by side, and sends them in order. */
-final class Pieces implements AutoCloseable {
+/** Renders the next few pieces of a long answer in parallel, and sends them in order. */
+final class ParallelRenderer implements AutoCloseable {
   private static final int THREADS = 4;
 
   private final OutputStream out;
@@ -22,7 +22,7 @@ final class Pieces implements AutoCloseable {
       Executors.newFixedThreadPool(
           THREADS, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("export-%d").build());
 
-  Pieces(OutputStream out) {
+  ParallelRenderer(OutputStream out) {
     this.out = out;
   }
 

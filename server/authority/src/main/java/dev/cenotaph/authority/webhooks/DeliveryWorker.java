@@ -27,14 +27,17 @@ import org.slf4j.LoggerFactory;
  * Delivers one endpoint's messages while this node leads, on a thread of its own. A message that
  * fails backs off by itself, so it holds up no other, and is never given up.
  */
-final class Courier implements Runnable {
-  private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
+final class DeliveryWorker implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeliveryWorker.class);
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final int IN_FLIGHT = 16;
   private static final long FIRST_BACKOFF_MS = 1000;
   private static final int MAX_DOUBLINGS = 9;
 
-  /** With this many failing, the endpoint is down, and only they are tried until one gets in. */
+  /**
+   * With this many messages failing, the endpoint counts as down, and only they are tried until one
+   * is accepted.
+   */
   private static final int MAX_FAILING = 64;
 
   private record Failing(int failures, long dueAtMs) {}
@@ -49,7 +52,7 @@ final class Courier implements Runnable {
   private boolean gone;
   private long turn;
 
-  Courier(Webhook endpoint, Controls controls, Node node) {
+  DeliveryWorker(Webhook endpoint, Controls controls, Node node) {
     this.endpoint = endpoint;
     this.controls = controls;
     sender = new Sender(endpoint, node.config().cluster().id());

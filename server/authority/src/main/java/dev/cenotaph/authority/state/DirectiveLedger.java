@@ -10,13 +10,13 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Each store's {@link Directives}, which barrier replies carry to its nodes. */
-final class Orders {
+final class DirectiveLedger {
   /** Beyond this the oldest is dropped, so that a dead store blocks no recheck of the others. */
   private static final int MAX_RECHECKS = 256;
 
   private ImmutableSortedMap<String, Directives> byStore;
 
-  Orders(Map<String, Directives> saved) {
+  DirectiveLedger(Map<String, Directives> saved) {
     byStore = ImmutableSortedMap.copyOf(saved);
   }
 
@@ -35,7 +35,9 @@ final class Orders {
     }
   }
 
-  /** Gives a store's directives a version above any that its nodes have from a lost state. */
+  /**
+   * After a recovery, raises the version of a store's directives above any that its nodes may hold.
+   */
   void leap(String store, long version) {
     put(
         store,

@@ -7,15 +7,16 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The rows of a stretch, for a scan that reads a subject whole and whose locators each stand for
- * many rows. Past the limit it leaves out repeats, so a huge subject costs no memory.
+ * Collects the rows that one stretch of a patrol scan finds, for a scan that reads a whole subject
+ * at once and whose locators each stand for many rows. Past the limit it drops repeats, so a huge
+ * subject costs no memory.
  */
-public final class Sightings {
+public final class ScannedRows {
   private final List<RowScan.Row> rows = new ArrayList<>();
   private final Set<RowScan.Row> distinct = new HashSet<>();
   private final int limit;
 
-  public Sightings(int limit) {
+  public ScannedRows(int limit) {
     this.limit = limit;
   }
 

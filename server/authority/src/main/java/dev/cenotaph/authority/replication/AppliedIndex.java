@@ -5,8 +5,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** How far the machine has got, and who waits for it to get further. */
-final class Applied {
+/** The index that the state machine has applied, and the callers that wait for a later one. */
+final class AppliedIndex {
   private final NavigableMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
   private volatile LogPosition position = LogPosition.NONE;
   private volatile long commandIndex = LogPosition.NONE.index();

@@ -35,7 +35,7 @@ import java.util.TreeMap;
  * of the others wait at their start-up gates to make a majority with it. None of those can pass its
  * gate until the stopped node returns, and the rest are too few to commit.
  */
-final class Witnesses implements Closeable {
+final class RecoveryPeers implements Closeable {
   static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration START_UP = Duration.ofMinutes(3);
   private static final Duration POLL = Duration.ofMillis(250);
@@ -55,7 +55,7 @@ final class Witnesses implements Closeable {
   private final Set<String> lost;
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
-  Witnesses(NodeConfig config, Set<String> lost) {
+  RecoveryPeers(NodeConfig config, Set<String> lost) {
     this.config = config;
     this.lost = lost;
   }

@@ -8,14 +8,14 @@ import dev.cenotaph.protocol.v1.NodeCustody;
  *
  * @param doubted withdrawn with no find: by a recovery, a fault or a sweep that keeps failing
  */
-record Kept(
+record CustodyState(
     NodeCustody record,
     Positions lapsed,
     Positions doubted,
     Positions everLapsed,
     Positions purged) {
-  static Kept of(NodeCustody record) {
-    return new Kept(
+  static CustodyState of(NodeCustody record) {
+    return new CustodyState(
         record,
         Positions.from(record.getLapsed()),
         Positions.from(record.getDoubted()).plus(Positions.from(record.getWithdrawn())),

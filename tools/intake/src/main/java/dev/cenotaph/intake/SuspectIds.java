@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Text that is a valid id, but in a file is more likely to be something else. */
-final class Doubts {
+/** Spots text that is a valid id, but in a file is more likely to be something else. */
+final class SuspectIds {
   static final String NAME_THE_COLUMN =
       "name the column of the ids (--column, or \"Column\" in the console)";
 
@@ -50,7 +50,7 @@ final class Doubts {
               "looks like a heading or a total; %s, or delete the line"
                   .formatted(NAME_THE_COLUMN)));
 
-  private Doubts() {}
+  private SuspectIds() {}
 
   /** Says why an id is in doubt, as the end of a sentence. */
   static Optional<String> about(String id) {
@@ -65,7 +65,7 @@ final class Doubts {
     return WORD.matcher(first).matches()
         && !rest.isEmpty()
         && (rest.stream().allMatch(id -> hasDigit(id) || id.contains("@"))
-            || (capitalised(first) && rest.stream().noneMatch(Doubts::capitalised)));
+            || (capitalised(first) && rest.stream().noneMatch(SuspectIds::capitalised)));
   }
 
   /**

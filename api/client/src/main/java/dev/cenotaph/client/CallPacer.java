@@ -4,12 +4,15 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps calls of one kind apart, so that each carries more. Not thread-safe. */
-final class Spacing {
+/**
+ * Enforces a minimum interval between calls of one kind, so that each carries a larger batch. Not
+ * thread-safe.
+ */
+final class CallPacer {
   private final long gapNanos;
   private long nextAtNanos = System.nanoTime();
 
-  Spacing(Duration gap) {
+  CallPacer(Duration gap) {
     gapNanos = gap.toNanos();
   }
 

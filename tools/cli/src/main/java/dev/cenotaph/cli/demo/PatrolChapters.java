@@ -5,16 +5,17 @@ import dev.cenotaph.protocol.v1.Erasure;
 import java.io.IOException;
 
 /** The demo's chapters on what follows a complete erasure: a planted row, and the purge. */
-record Aftercare(Narrator narrator, Stage stage, Operator operator, Customer erased) {
+record PatrolChapters(
+    Narrator narrator, DemoCluster demoCluster, Operator operator, Customer erased) {
   private static final int RECHECK_WAIT_S = 60;
 
   void plant(String store) throws IOException {
     narrator.chapter("Someone copies a row of " + erased.name() + " straight into " + store);
     String node = store + "-0";
-    stage.kill(node);
-    stage.plantRowOf(erased, node);
-    stage.start(node);
-    narrator.await(store + " to serve", () -> stage.serves(node));
+    demoCluster.kill(node);
+    demoCluster.plantRowOf(erased, node);
+    demoCluster.start(node);
+    narrator.await(store + " to serve", () -> demoCluster.serves(node));
     narrator.check(operator.exportedRows(erased) == 0, "The row is never served.");
     narrator.await("the alarm", () -> !operator.audit(erased, "lapse").isEmpty());
     narrator.check(
@@ -30,7 +31,7 @@ record Aftercare(Narrator narrator, Stage stage, Operator operator, Customer era
 
   void purge(String primary, Customer bystander) throws IOException {
     narrator.chapter("The bytes go too");
-    Tampering files = new Tampering(stage.config(primary + "-0"));
+    Tampering files = new Tampering(demoCluster.config(primary + "-0"));
     narrator.check(
         files.logNames(erased),
         "The name %s is still in the %s's log files.",

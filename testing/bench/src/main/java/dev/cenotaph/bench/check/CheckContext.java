@@ -9,8 +9,9 @@ import dev.cenotaph.bench.workload.Values;
 import java.util.List;
 
 /** What all the rules share: the run's fixed facts, and where to report. */
-record Setting(Stores stores, Names names, Values values, List<Outage> outages, Findings findings) {
-  Setting(Manifest manifest) {
+record CheckContext(
+    Stores stores, Names names, Values values, List<Outage> outages, Findings findings) {
+  CheckContext(Manifest manifest) {
     this(
         new Stores(manifest.cluster()),
         new Names(

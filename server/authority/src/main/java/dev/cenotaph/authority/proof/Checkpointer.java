@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * only committed entries, so writers never wait for it. Any node may seal: of two checkpoints with
  * one number, the first to commit stands, and the other's author starts again from there.
  */
-final class Notary {
-  /** Of each log. This bounds both one step's work and how far apart checkpoints are. */
+final class Checkpointer {
+  /**
+   * The most entries of each log in one checkpoint. This bounds both one step's work and how far
+   * apart checkpoints are.
+   */
   private static final int ENTRIES_PER_CHECKPOINT = 100_000;
 
   private record Statement(
@@ -33,10 +36,10 @@ final class Notary {
       String hash) {}
 
   private final String clusterId;
-  private final Trail trail;
+  private final AuditTrail trail;
   private final Keys keys;
 
-  Notary(String clusterId, Trail trail, Keys keys) {
+  Checkpointer(String clusterId, AuditTrail trail, Keys keys) {
     this.clusterId = clusterId;
     this.trail = trail;
     this.keys = keys;
@@ -75,11 +78,12 @@ final class Notary {
   }
 
   private NewCheckpoint next(Checkpoint last) {
-    // First, so that the action that records a first key is in the first checkpoint.
+    // The signer is fetched first, so that the action that records a first key is in the first
+    // checkpoint.
     Signer signer = keys.signer();
     String previous = pointOf(last).hash();
     Link link = new Link(previous);
-    Zones zones = new Zones();
+    ZoneMaps zones = new ZoneMaps();
     Map<String, Long> positions = new LinkedHashMap<>();
     for (Log log : Log.values()) {
       long after = log.sealedBy(last);

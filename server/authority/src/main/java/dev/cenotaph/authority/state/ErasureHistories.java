@@ -11,28 +11,28 @@ import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.RestoreRecord;
 
-/** Reads one erasure's history out of a node's ranges and records. */
-final class Aftermaths {
-  private Aftermaths() {}
+/** Builds one erasure's history in a store from its nodes' progress and custody records. */
+final class ErasureHistories {
+  private ErasureHistories() {}
 
-  static Aftermath of(Holders holders) {
-    Member member = holders.owner();
-    long position = holders.position();
-    ProgressTable records = holders.records();
-    NodeState node = holders.nodes().get(member.number());
+  static Aftermath of(ResponsibleNodes responsible) {
+    Member member = responsible.owner();
+    long position = responsible.position();
+    ProgressTable records = responsible.records();
+    NodeState node = responsible.nodes().get(member.number());
     CustodyRecords custody = records.custody();
     NodeCustody kept = node.kept().record();
     Aftermath.Builder out =
         Aftermath.newBuilder()
             .setStore(member.store().getStore())
             .setNode(member.name())
-            .addAllLapses(holders.lapses())
+            .addAllLapses(responsible.lapses())
             .setAccount(
                 records
                     .inspections()
                     .account(member.number(), position)
-                    .setConfirmed(holders.confirmed()))
-            .setPurgedAtMs(holders.purgedAtMs());
+                    .setConfirmed(responsible.confirmed()))
+            .setPurgedAtMs(responsible.purgedAtMs());
     if (node.progress().contains(position)) {
       Verification first = records.verification(member.number(), position);
       out.setFirstVerifiedAtMs(first.getAtMs()).setFirstVerifiedIncarnation(first.getIncarnation());
@@ -46,7 +46,8 @@ final class Aftermaths {
         out.addRestores(restore.toBuilder().clearRewound());
       }
     }
-    if (holders.confirmed() && Positions.from(kept.getLastPass().getClean()).contains(position)) {
+    if (responsible.confirmed()
+        && Positions.from(kept.getLastPass().getClean()).contains(position)) {
       out.setCleanPatrol(kept.getLastPass().toBuilder().clearClean());
     }
     kept.getBackups().getBackupsList().forEach(backup -> addBackup(out, backup, position));

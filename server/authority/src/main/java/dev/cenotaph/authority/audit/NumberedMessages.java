@@ -13,13 +13,16 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Messages by number, under one prefix of a table. No shelf's prefix may begin another's. */
-final class Shelf<T extends MessageLite> {
+/**
+ * Protobuf messages stored by number, under one key prefix of a table. No instance's prefix may be
+ * a prefix of another's.
+ */
+final class NumberedMessages<T extends MessageLite> {
   private final Table table;
   private final byte[] prefix;
   private final Parser<T> parser;
 
-  Shelf(Table table, String prefix, Parser<T> parser) {
+  NumberedMessages(Table table, String prefix, Parser<T> parser) {
     this.table = table;
     this.prefix = prefix.getBytes(StandardCharsets.US_ASCII);
     this.parser = parser;

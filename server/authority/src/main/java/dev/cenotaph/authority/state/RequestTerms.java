@@ -13,15 +13,15 @@ import java.time.Instant;
  * @param dueAtMs 0 for the default
  * @param callId the same in every copy of one call; 0 for none
  */
-public record Terms(String ticket, long dueAtMs, long callId) {
-  public static final Terms NONE = new Terms("", 0, 0);
+public record RequestTerms(String ticket, long dueAtMs, long callId) {
+  public static final RequestTerms NONE = new RequestTerms("", 0, 0);
 
   private static final int TICKET_CHARS = 128;
   private static final long DEFAULT_DUE_MS = Duration.ofDays(30).toMillis();
   private static final long AT_RISK_MS = Duration.ofDays(7).toMillis();
   private static final long LATEST_MS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
 
-  public Terms {
+  public RequestTerms {
     checkArgument(
         ticket.length() <= TICKET_CHARS && ticket.chars().noneMatch(Character::isISOControl),
         "A ticket has up to %s characters, and no control character",

@@ -25,8 +25,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Adds a store to, or takes one from, the files of a cluster that exists. */
-public final class Amendments {
-  private Amendments() {}
+public final class ClusterEdits {
+  private ClusterEdits() {}
 
   /**
    * Lays out a store on this machine, on the ports after the cluster's last. cluster.json comes
@@ -54,10 +54,10 @@ public final class Amendments {
     List<NodeSpec> added = new ArrayList<>();
     int port =
         old.nodes().stream()
-            .mapToInt(node -> URI.create(node.http()).getPort() + Place.of(node).ports())
+            .mapToInt(node -> URI.create(node.http()).getPort() + PlannedNode.of(node).ports())
             .max()
             .orElseThrow();
-    for (Place node : topology.places()) {
+    for (PlannedNode node : topology.places()) {
       if (!layout.nodes().contains(node.name())) {
         while (Ports.firstTaken(port, node.ports()).isPresent()) {
           checkArgument(++port < Ports.HIGHEST, "No port is free above the cluster's");
@@ -120,7 +120,8 @@ public final class Amendments {
   private static void rewrite(Layout layout, ClusterMap map, Map<String, String> nodeTokens)
       throws IOException {
     ClusterFile.Tokens tokens = layout.cluster().tokens();
-    // As they are, in case an administrator has replaced any.
+    // The people's tokens are copied from an existing node, in case an administrator has replaced
+    // any.
     List<Grant> people =
         layout.config(map.authority().get(0).name()).grants().stream()
             .filter(grant -> grant.role() != Role.NODE)

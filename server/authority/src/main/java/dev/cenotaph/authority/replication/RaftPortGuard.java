@@ -22,10 +22,10 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Stands before a Raft port. It lets in only the other members' votes, appends and snapshots, and
- * only as far as the {@link StartupGate} allows. Ratis's client and admin services are shut out.
+ * Guards a Raft port. It lets in only the other members' votes, appends and snapshots, and only as
+ * far as the {@link StartupGate} allows. Ratis's client and admin services are shut out.
  */
-final class RaftDoor implements ServerInterceptor {
+final class RaftPortGuard implements ServerInterceptor {
   private static final Set<String> METHODS =
       Set.of(
           RaftServerProtocolServiceGrpc.getRequestVoteMethod().getFullMethodName(),
@@ -46,7 +46,7 @@ final class RaftDoor implements ServerInterceptor {
   /** The transfer in progress. Any earlier one has lost its files, and must not finish. */
   private String snapshotId = "";
 
-  RaftDoor(Set<String> others, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
+  RaftPortGuard(Set<String> others, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
     this.others = others;
     this.gate = gate;
     this.machine = machine;

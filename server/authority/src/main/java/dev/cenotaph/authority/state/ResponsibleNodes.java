@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * The nodes of one store that answer for an erasure: the shard that owns the subject, and any other
  * on which a row of it has been found.
  */
-record Holders(Member owner, long position, List<NodeState> nodes, ProgressTable records) {
+record ResponsibleNodes(Member owner, long position, List<NodeState> nodes, ProgressTable records) {
   boolean confirmed() {
     if (!nodes.get(owner.number()).progress().contains(position)) {
       return false;

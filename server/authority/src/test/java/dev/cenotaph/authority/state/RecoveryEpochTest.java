@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A recovered state whose last known process of a node has since been replaced. */
-class EraTest {
+class RecoveryEpochTest {
   private static final String NODE = "ledger-0";
   private static final long OLD_BOOT = 11;
   private static final long RUNNING_BOOT = 22;

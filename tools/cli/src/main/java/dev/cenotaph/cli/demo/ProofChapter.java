@@ -13,8 +13,11 @@ import dev.cenotaph.proof.NotProvenException;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** The demo's last chapter: what an auditor is given, and checks with the public key alone. */
-record Papers(Narrator narrator, HttpApi api) {
+/**
+ * The demo's last chapter: the documents that an auditor is given, and checks with only the public
+ * key.
+ */
+record ProofChapter(Narrator narrator, HttpApi api) {
   void show(Customer customer, Customer another) throws IOException {
     narrator.chapter("The certificate of " + customer.name() + ", checked with the public key");
     ProofCalls calls = new ProofCalls(api);

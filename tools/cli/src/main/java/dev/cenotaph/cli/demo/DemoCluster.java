@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The demo's cluster, in a temporary folder. Ctrl-C can clear it at any moment, so whatever makes a
  * process or a file holds the lock, and fails once it has been cleared.
  */
-final class Stage {
+final class DemoCluster {
   /** The demo ends before the optimising compiler would repay its cost. */
   private static final List<String> SHORT_LIVED = List.of("-XX:TieredStopAtLevel=1");
 
@@ -30,7 +30,7 @@ final class Stage {
   private @Nullable LocalCluster cluster;
   private boolean cleared;
 
-  Stage(boolean keepFolder) {
+  DemoCluster(boolean keepFolder) {
     this.keepFolder = keepFolder;
   }
 
@@ -70,7 +70,10 @@ final class Stage {
     return cluster().layout().config(node);
   }
 
-  /** Whether a node that has been started serves. Throws, with its last words, if it has died. */
+  /**
+   * Whether a node that has been started serves. If it has died, this throws with the end of its
+   * output.
+   */
   boolean serves(String node) throws IOException {
     if (!cluster().node(node).isRunning()) {
       cluster().awaitReady(node);

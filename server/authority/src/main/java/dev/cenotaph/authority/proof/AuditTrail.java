@@ -12,10 +12,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Reads the four logs alike, on the caller's thread. The refusals, actions and notes are this
- * node's copy, which holds everything recorded before the last {@link #catchUp}.
+ * Reads any of the audit trail's four logs in the same way, on the caller's thread. The refusals,
+ * actions and notes are this node's copy, which holds everything recorded before the last {@link
+ * #catchUp}.
  */
-record Trail(Authority authority, AuditLog audit) {
+record AuditTrail(Authority authority, AuditLog audit) {
   void catchUp() {
     Calls.await(audit.latest(state -> true));
   }
