@@ -25,7 +25,7 @@ final class Admission {
   private final Loop loop;
   private final Judge judge;
   private final Drain drain;
-  private final Pace pace;
+  private final SweepBudget sweepBudget;
   private final AuditShipper audit;
   private final SweepCounts counts;
   private final Counter admittedWrites;
@@ -36,14 +36,14 @@ final class Admission {
       Loop loop,
       Judge judge,
       Drain drain,
-      Pace pace,
+      SweepBudget sweepBudget,
       AuditShipper audit,
       SweepCounts counts,
       MeterRegistry metrics) {
     this.loop = loop;
     this.judge = judge;
     this.drain = drain;
-    this.pace = pace;
+    this.sweepBudget = sweepBudget;
     this.audit = audit;
     this.counts = counts;
     admittedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "admitted");
@@ -76,7 +76,7 @@ final class Admission {
       CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();
       drain.track(position(), stored);
       admittedWrites.increment(passed.size());
-      open.add(stored.thenRun(() -> pace.wrote(admittedAt)));
+      open.add(stored.thenRun(() -> sweepBudget.wrote(admittedAt)));
     }
     return allOf(open);
   }
@@ -136,7 +136,7 @@ final class Admission {
                 });
     lastReplayHandedOn = handedOn;
     drain.track(position(), applied);
-    return applied.thenRun(() -> pace.wrote(admittedAt));
+    return applied.thenRun(() -> sweepBudget.wrote(admittedAt));
   }
 
   private void auditUntilSaved(Refusal.Builder refusal, CompletableFuture<Void> audited) {

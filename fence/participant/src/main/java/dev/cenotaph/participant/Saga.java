@@ -286,12 +286,12 @@ final class Saga {
 
   /** Gives each idle lane whatever is due. */
   void advance(Directives directives) {
-    if (tools.brakes().obey(directives, quarantined())) {
+    if (tools.budget().obey(directives, quarantined())) {
       hurry();
     }
     inspections.obey(directives.getOtherSubjectsList());
     receipts.flushProgress();
-    boolean waits = tools.brakes().paused() || tools.counts().awaitsOpening();
+    boolean waits = tools.budget().paused() || tools.counts().awaitsOpening();
     if (halted || !retake() || receipts.congested() || (waits && !quarantined())) {
       return;
     }
@@ -326,7 +326,7 @@ final class Saga {
    * incarnation can go on from them.
    */
   void stop(Runnable then) {
-    tools.brakes().halt();
+    tools.budget().halt();
     if (!tools.counts().allReported() || !receipts.fitsOneReceipt()) {
       receipts.flush();
       loop.schedule(WHILE_STOPPING, () -> stop(then));
@@ -345,7 +345,7 @@ final class Saga {
   /** While paused, that is only what the quarantine waits for. */
   private Positions todo() {
     Positions todo = Positions.range(1, fences.position()).minus(taken);
-    return tools.brakes().paused() ? todo.intersect(quarantine) : todo;
+    return tools.budget().paused() ? todo.intersect(quarantine) : todo;
   }
 
   private void hurry() {

@@ -31,8 +31,7 @@ final class SweepPass {
       Verifier verifier,
       Surveyor surveyor,
       Drain drain,
-      Pace pace,
-      Brakes brakes,
+      SweepBudget budget,
       SweepCounts counts) {}
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
@@ -81,7 +80,7 @@ final class SweepPass {
       makeDurable();
       return;
     }
-    Duration delay = tools.brakes.delay();
+    Duration delay = tools.budget.delay();
     if (!delay.isZero()) {
       loop.schedule(delay, this::sweepNext);
       return;
@@ -92,7 +91,7 @@ final class SweepPass {
     }
     List<Sweep> part = parts.remove();
     int limit =
-        tools.brakes.rowsEach(
+        tools.budget.rowsEach(
             Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size()), part.size());
     tools.counts.sweeping();
     tools.engineWorker.call(
@@ -105,18 +104,18 @@ final class SweepPass {
         },
         swept -> {
           long[] removed = swept.removed;
-          tools.brakes.removed(LongStream.of(removed).sum());
+          tools.budget.removed(LongStream.of(removed).sum());
           for (int i = 0; i < removed.length; i++) {
             part.get(i).claimsDone = removed[i] < limit;
             part.get(i).sweptAtMs = swept.atMs;
           }
           tools.counts.swept(part, removed, receipts);
           if (!part.stream().allMatch(Sweep::verifiable)) {
-            loop.schedule(tools.pace.restAfterChunk(swept.nanos), this::sweepNext);
+            loop.schedule(tools.budget.restAfterChunk(swept.nanos), this::sweepNext);
           } else if (parts.isEmpty()) {
             sweepNext();
           } else {
-            loop.schedule(tools.pace.restAfter(swept.nanos), this::sweepNext);
+            loop.schedule(tools.budget.restAfter(swept.nanos), this::sweepNext);
           }
         },
         error -> {

@@ -55,7 +55,7 @@ final class Wiring {
     }
     audit = new AuditShipper(loop, link, calls, spool, source);
     Drain drain = new Drain(loop);
-    Pace pace = new Pace(loop);
+    SweepBudget budget = new SweepBudget(loop, identity.store().shards());
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
     BarrierPacer rhythm = new BarrierPacer(loop, settings.barrierInterval());
@@ -73,7 +73,7 @@ final class Wiring {
     SweepCounts counts =
         new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));
     Admission admission =
-        new Admission(loop, new Judge(fences), drain, pace, audit, counts, env.metrics());
+        new Admission(loop, new Judge(fences), drain, budget, audit, counts, env.metrics());
     gate = new FencedGate(loop, settings, admission, rhythm, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
     ownership = new StoreOwnership(storage.engine(), engineWorker);
@@ -89,8 +89,7 @@ final class Wiring {
             surveyor.verifier(),
             surveyor,
             drain,
-            pace,
-            new Brakes(loop, identity.store().shards()),
+            budget,
             counts);
   }
 }
