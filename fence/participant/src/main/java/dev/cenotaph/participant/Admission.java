@@ -14,8 +14,9 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 
 /**
- * Carries out requests whose barrier has passed or whose deadline has run out: admits, refuses and
- * audits. Whatever it admits is entered in the drain in the same step. Gate loop only.
+ * Judges the requests that have finished waiting, because their barrier passed or their deadline
+ * ran out. It admits them, or refuses and audits them. Whatever it admits is recorded in the {@link
+ * Drain} in the same step, so that no sweep can miss it. Gate loop only.
  */
 final class Admission {
   private static final Duration AFTER_LOST_AUDIT = Duration.ofSeconds(1);
@@ -92,7 +93,8 @@ final class Admission {
   <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
     CompletableFuture<T> result =
         CompletableFuture.<ReadFilter>completedFuture(judge).thenCompose(work);
-    // The drain forgets finished work only now and then, and must not keep its rows meanwhile.
+    // The drain keeps finished futures for a while, so it gets one that does not hold the rows
+    // read.
     drain.track(position(), result.thenRun(() -> {}));
     return result;
   }
@@ -130,7 +132,8 @@ final class Admission {
                   try {
                     return apply.apply(live);
                   } finally {
-                    // Through the loop, so that a long line of batches does not nest calls.
+                    // Going through the loop keeps a long queue of batches from overflowing the
+                    // stack.
                     loop.execute(() -> handedOn.complete(null));
                   }
                 });

@@ -26,8 +26,9 @@ final class AuditShipper {
   private static final int BATCHES_IN_FLIGHT = 2;
 
   /**
-   * Each shipment costs a Raft commit, so a trickle of refusals is gathered. The rest after one
-   * grows with its events, which spares a lone caller that sends its next when it is answered.
+   * Each shipment costs a Raft commit, so the shipper pauses after one to let more refusals gather.
+   * The pause grows with the shipment's size, so a single caller that waits for each answer is
+   * delayed least.
    */
   private static final Duration REST_PER_EVENT = Duration.ofMillis(40);
 
@@ -35,7 +36,7 @@ final class AuditShipper {
 
   private static final int WORTHWHILE_EVENTS = 256;
 
-  /** Long enough to outlast an election. */
+  /** How long a shipment waits before its events are spooled. This outlasts a leader election. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private record Event(Refusal refusal, Consumer<Refused> recorded, Runnable lost) {}
@@ -151,7 +152,9 @@ final class AuditShipper {
       loop.schedule(PATIENCE, this::giveUp);
     }
 
-    /** Those queued behind would only wait as long again, so they go to the spool too. */
+    /**
+     * Spools this shipment's events, and the queued ones too, which would only time out in turn.
+     */
     private void giveUp() {
       if (!events.isEmpty()) {
         toSpool.addAll(events);

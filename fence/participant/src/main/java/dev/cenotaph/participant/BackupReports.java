@@ -17,7 +17,7 @@ final class BackupReports {
 
   private record Listing(List<BackupCatalog.Entry> entries, List<BackupCatalog.Deletion> deleted) {}
 
-  private final MaintenanceContext post;
+  private final MaintenanceContext context;
   private final Worker worker;
   private final BackupCatalog catalog;
   private final KnownBackups known;
@@ -25,11 +25,11 @@ final class BackupReports {
   private boolean busy;
 
   BackupReports(
-      MaintenanceContext post, Worker worker, BackupCatalog catalog, BackupList remembered) {
-    this.post = post;
+      MaintenanceContext context, Worker worker, BackupCatalog catalog, BackupList remembered) {
+    this.context = context;
     this.worker = worker;
     this.catalog = catalog;
-    known = new KnownBackups(post.identity().store().kind() == StoreKind.EXTERNAL);
+    known = new KnownBackups(context.identity().store().kind() == StoreKind.EXTERNAL);
     rejoin(remembered);
   }
 
@@ -45,20 +45,23 @@ final class BackupReports {
     }
   }
 
-  /** Deletions are read last, so that they cover every entry that they should. */
+  /**
+   * Reads the deletions after the backups, so that one deleted in between is not reported as
+   * present.
+   */
   private Listing list() throws IOException {
     return new Listing(catalog.backups(), catalog.deleted());
   }
 
   private void report(Listing listing) {
-    BackupList now = known.update(listing.entries, listing.deleted, post.loop().epochMillis());
+    BackupList now = known.update(listing.entries, listing.deleted, context.loop().epochMillis());
     Runnable recorded =
         () -> worker.run(() -> catalog.recorded(listing.entries), () -> pause(POLL), this::failed);
     if (now.equals(reported)) {
       recorded.run();
     } else {
       reported = now;
-      post.receipts().observe(Observation.newBuilder().setBackups(now), recorded);
+      context.receipts().observe(Observation.newBuilder().setBackups(now), recorded);
     }
   }
 
@@ -68,6 +71,6 @@ final class BackupReports {
   }
 
   private void pause(Duration length) {
-    post.loop().schedule(length, () -> busy = false);
+    context.loop().schedule(length, () -> busy = false);
   }
 }

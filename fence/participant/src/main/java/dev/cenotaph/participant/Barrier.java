@@ -79,7 +79,7 @@ final class Barrier {
     request();
   }
 
-  /** Goes on after {@link #end}, in a new era. */
+  /** Resumes after {@link #end}, once the node has rejoined a recovered authority. */
   void rejoin(Incarnation from) {
     incarnation = from;
     eraRound = nextRound();
@@ -104,12 +104,18 @@ final class Barrier {
     return quorum;
   }
 
-  /** The newest that any member has sent. An idle node hears of a change within a heartbeat. */
+  /**
+   * The newest operator directives that any member has sent. An idle node hears of a change within
+   * a heartbeat.
+   */
   Directives directives() {
     return directives;
   }
 
-  /** The highest roster under which a member has called this incarnation current. */
+  /**
+   * The highest roster at which a member has called this incarnation current. The roster is a
+   * number that rises whenever any node is replaced or retired.
+   */
   long roster() {
     return roster;
   }
@@ -214,7 +220,7 @@ final class Barrier {
       lease.passed(passed);
     }
     if (fences.position() > held && lease.lengthMs() > 0) {
-      // The acknowledgement waits to hear that this node has the fence.
+      // The erasure is not acknowledged until this lease holder reports that it has the fence.
       requestOfAll();
     }
     if (passed > before || fences.position() > held) {
@@ -235,7 +241,9 @@ final class Barrier {
     }
   }
 
-  /** Appends the reply's new fences. Returns false if its chain is not the node's. */
+  /**
+   * Appends the reply's new fences. Returns false if the reply's log differs from the node's copy.
+   */
   static boolean absorb(FenceLog fences, BarrierReply reply, Consumer<List<Fence>> fetched) {
     LogHead through = reply.getThrough();
     long lacking = through.getPosition() - fences.position();

@@ -4,14 +4,14 @@ import dev.cenotaph.core.Loop;
 import java.time.Duration;
 
 /**
- * When a {@link Barrier}'s rounds leave. It has two rules. Gate loop only.
+ * Decides when a {@link Barrier}'s rounds may leave, by two rules. Gate loop only.
  *
- * <p>Rounds are spaced while they are <em>shared</em> by several callers of any kind. A client
- * sends its next batch when its last is answered, so that paces the clients' messages too.
+ * <p>While several callers share each round, rounds are spaced apart. A client sends its next batch
+ * when its last is answered, so this also makes the clients' batches fewer and larger.
  *
- * <p>A request waits for company only while writes come in <em>bursts</em>. Many clients send
- * together, on a beat, and one round then serves them all unless it leaves with the first of them
- * or a read has just taken its turn.
+ * <p>While writes come in bursts, a request waits briefly for the rest of its burst. Clients flush
+ * on a common schedule, so one round can serve them all, provided that it does not leave with the
+ * first write or get used up by a read just before.
  */
 final class BarrierPacer {
   private static final long SHARING_MEMORY_NANOS = Duration.ofMillis(250).toNanos();
@@ -25,7 +25,10 @@ final class BarrierPacer {
   /** Time for the rest of a burst to arrive. */
   private static final long GATHER_NANOS = 400_000;
 
-  /** Longer than the clients' quicker beat. */
+  /**
+   * How long a read waits to share the next burst's round. It exceeds the clients' shorter flush
+   * interval.
+   */
   private static final long READS_WAIT_NANOS = Duration.ofMillis(5).toNanos();
 
   private final Loop loop;
@@ -59,7 +62,7 @@ final class BarrierPacer {
     return allowedAt + Math.max(0, wantedAt - allowedAt);
   }
 
-  /** The gate has taken this many batches of writes for a round, or for its lease. */
+  /** Notes how many batches of writes the gate has just taken together, to detect bursts. */
   void roundStarting(int writeBatches) {
     roundAt = loop.nanos();
     if (writeBatches >= BATCHES_IN_A_BURST) {
@@ -67,7 +70,7 @@ final class BarrierPacer {
     }
   }
 
-  /** When a write or a read that has just arrived wants its round. */
+  /** The time for which a write or a read that has just arrived should request its round. */
   long wantedAt(boolean write) {
     long now = loop.nanos();
     if (now - burstsUntil >= 0) {

@@ -5,8 +5,9 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Notices that the node can only refuse: no barrier has passed for as long as a request waits for
- * one, and no lease stands in. A shorter stall only delays requests. Gate loop only.
+ * Notices when the node is cut off from the authority: no barrier has passed for a whole request
+ * deadline, and the node holds no lease. It must then refuse every request, whereas a shorter stall
+ * only delays them. Gate loop only.
  */
 final class Contact {
   private final Loop loop;
@@ -40,12 +41,12 @@ final class Contact {
     heard = true;
   }
 
-  /** Empty until a majority has answered. Any thread may call. */
+  /** How long ago a majority last answered, or empty if none has. Any thread may call. */
   Optional<Duration> silence() {
     return heard ? Optional.of(Duration.ofNanos(loop.nanos() - heardAt)) : Optional.empty();
   }
 
-  /** Forgets what a standby heard, so that its silence is that of its incarnation. */
+  /** Called when a standby takes over, so that only answers to the new incarnation count. */
   void reset() {
     heard = false;
     passedAt = loop.nanos();

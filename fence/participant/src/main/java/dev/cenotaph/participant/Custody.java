@@ -1,4 +1,7 @@
 package dev.cenotaph.participant;
 
-/** What a store brings so that an erasure can be shown to have lasted, and its bytes to be gone. */
+/**
+ * The optional parts of a store that let its node patrol for erased rows, purge their bytes, and
+ * name its backups.
+ */
 public record Custody(RowScan scan, Purger purger, BackupCatalog backups) {}

@@ -22,7 +22,10 @@ final class Drain {
     this.loop = loop;
   }
 
-  /** An engine that judges writes itself goes on admitting them until it has the fence. */
+  /**
+   * Makes sweeps also wait until a mirrored engine has installed their fences, because such an
+   * engine judges writes itself and admits them until then.
+   */
   void include(Mirror mirror) {
     this.mirror = mirror;
   }
@@ -36,7 +39,7 @@ final class Drain {
     }
   }
 
-  /** All the work ever admitted was judged with at least the fences up to here. */
+  /** The shortest that the fence log was when any work was admitted. */
   long leastPosition() {
     return leastPosition;
   }

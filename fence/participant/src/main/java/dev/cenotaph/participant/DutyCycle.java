@@ -20,7 +20,10 @@ public final class DutyCycle implements Throttle {
   /** The share for work that is in no hurry. */
   public static final double GENTLE = 0.1;
 
-  /** At the gentle share, this is 5 MB/s. Many nodes may purge on one disk at once. */
+  /**
+   * The least time that a written byte counts as. At the gentle share that makes 5 MB/s, which is
+   * low because many nodes may purge on one disk at once.
+   */
   private static final long NANOS_PER_BYTE = 20;
 
   private static final long SHORTEST_STINT_NANOS = MILLISECONDS.toNanos(2);
@@ -66,7 +69,7 @@ public final class DutyCycle implements Throttle {
     stintBytes.addAndGet(bytes);
   }
 
-  /** About the slow disk's rate while gentle, and unlimited once there are no rests. */
+  /** About a slow disk's rate at the gentle share, rising to unlimited as the share reaches 1. */
   @Override
   public long bytesPerSecond() {
     return (long) (1e9 / NANOS_PER_BYTE / (1 - share.getAsDouble()));

@@ -27,16 +27,16 @@ final class FaultWatch {
   private static final int FAULTS_REPORTED = 100;
   private static final int DETAIL_CHARS = 1000;
 
-  private final MaintenanceContext post;
+  private final MaintenanceContext context;
   private final Saga saga;
 
   /** Null if the store has no inspector. */
   private final @Nullable Worker worker;
 
-  /** As the authority has them. */
+  /** The faults that were last reported to the authority. */
   private List<StoreFault> reported;
 
-  /** Everything has been withdrawn for the faults that stand. */
+  /** Whether every confirmation has already been withdrawn because of the present faults. */
   private boolean withdrawn;
 
   private boolean busy;
@@ -44,38 +44,38 @@ final class FaultWatch {
   private boolean surveyed;
   private long nextAt;
 
-  FaultWatch(MaintenanceContext post, Saga saga, NodeCustody record) {
-    this.post = post;
+  FaultWatch(MaintenanceContext context, Saga saga, NodeCustody record) {
+    this.context = context;
     this.saga = saga;
-    worker = post.tools().surveyor().inspector() == null ? null : post.newWorker("survey");
+    worker = context.tools().surveyor().inspector() == null ? null : context.newWorker("survey");
     reported = record.getFaultsList();
     surveyed = worker == null;
-    nextAt = post.loop().nanos();
-    saga.inspections().onSweptAgain(post.lapses()::unsettle);
+    nextAt = context.loop().nanos();
+    saga.inspections().onSweptAgain(context.lapses()::unsettle);
   }
 
   void rejoin(NodeCustody record) {
     reported = record.getFaultsList();
   }
 
-  /** Whether the authority knows what the first survey found, or that has failed. */
+  /** Whether the first survey is over: its result has reached the authority, or it has failed. */
   boolean surveyed() {
     return surveyed;
   }
 
   void tick() {
-    if (busy || post.loop().nanos() - nextAt < 0) {
+    if (busy || context.loop().nanos() - nextAt < 0) {
       return;
     }
     busy = true;
-    nextAt = post.loop().nanos() + EVERY_NANOS;
+    nextAt = context.loop().nanos() + EVERY_NANOS;
     if (worker == null) {
       // The store may have had an inspector in an earlier incarnation.
       judge(Survey.getDefaultInstance());
       return;
     }
     worker.call(
-        post.tools().surveyor()::poll,
+        context.tools().surveyor()::poll,
         this::judge,
         error -> {
           if (!failing) {
@@ -95,17 +95,19 @@ final class FaultWatch {
     boolean mayHoldRows = faults.stream().anyMatch(StoreFault::getMayHoldErasedRows);
     boolean withdrawAll = saga.noteRepair(survey.getRepairedAtMs()) || (mayHoldRows && !withdrawn);
     withdrawn = mayHoldRows;
-    // Nothing is swept under a fault, so a quarantine would shut out every subject until it is
-    // mended. It can end without the sweeps only if the fence hides their rows.
+    // Nothing is swept while the store has a fault, so a quarantine would block every subject until
+    // the fault is repaired. The node may serve without those sweeps only if the store's fence
+    // still hides their rows.
     Positions excused =
         sound || survey.getFaultsList().stream().anyMatch(FaultWatch::breaksFence)
             ? Positions.NONE
             : saga.quarantine();
-    // A restored store's confirmations must not stand while it waits, whatever the fault.
+    // A restored store cannot sweep again while a fault stops it, so it withdraws the confirmations
+    // that the restore undid.
     Positions doubted =
         withdrawAll
             ? saga.everTaken()
-            : sound ? Positions.NONE : saga.quarantine().intersect(post.receipts().confirmed());
+            : sound ? Positions.NONE : saga.quarantine().intersect(context.receipts().confirmed());
     if (faults.equals(reported) && !withdrawAll && doubted.isEmpty()) {
       surveyed = true;
       saga.excuse(excused);
@@ -118,13 +120,14 @@ final class FaultWatch {
     reported = faults;
 
     Runnable committed = saga.distrust(doubted);
-    post.lapses().unsettle(doubted);
+    context.lapses().unsettle(doubted);
     FaultReport.Builder report =
         FaultReport.newBuilder()
             .addAllFaults(faults)
             .setRepairedAtMs(survey.getRepairedAtMs())
             .setWithdrawn(doubted.toMessage());
-    post.receipts()
+    context
+        .receipts()
         .observe(
             Observation.newBuilder().setFaults(report),
             () -> {
@@ -145,8 +148,9 @@ final class FaultWatch {
         .takeDue(
             survey.getNowMs(),
             due -> {
-              // Any other is on its way to being swept again already.
-              Positions idle = due.intersect(post.lapses().standing()).minus(saga.quarantine());
+              // A due erasure that is unconfirmed or in quarantine is already going to be swept
+              // again.
+              Positions idle = due.intersect(context.lapses().standing()).minus(saga.quarantine());
               if (!idle.isEmpty()) {
                 saga.redo(idle);
               }
@@ -158,7 +162,10 @@ final class FaultWatch {
     return fault.getKind() == StoreFault.Kind.BROKEN_FENCE;
   }
 
-  /** Those that withdraw confirmations come first, so that the bound never hides one. */
+  /**
+   * Shortens the list for a receipt. Faults that withdraw confirmations sort first, so that they
+   * are never cut off.
+   */
   private static List<StoreFault> bounded(List<StoreFault> faults) {
     return faults.stream()
         .sorted(

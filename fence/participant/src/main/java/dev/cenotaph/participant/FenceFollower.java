@@ -26,12 +26,14 @@ final class FenceFollower {
   private final Runnable inTouch;
   private final Set<Integer> agreeing = new HashSet<>();
 
-  /** Counts down from -1, so that the barrier drops an answer that comes after the takeover. */
+  /**
+   * Rounds are negative here, so that the {@link Barrier} ignores a late answer after a takeover.
+   */
   private long round;
 
   private boolean stopped;
 
-  /** {@code inTouch} is run whenever a majority has had no further fence to give. */
+  /** {@code inTouch} is run each time that a majority has shown the node's copy to be current. */
   FenceFollower(Loop loop, AuthorityLink link, FenceLog fences, String node, Runnable inTouch) {
     this.loop = loop;
     this.link = link;
@@ -67,7 +69,7 @@ final class FenceFollower {
             .setPosition(fences.position())
             .setMaxFences(maxFences)
             .setDirectivesVersion(Long.MAX_VALUE)
-            // What a standby holds says nothing of the store.
+            // The authority must not take a standby's position for that of the store.
             .setLease(LeaseClaim.newBuilder().setEarlierMayHold(true))
             .build());
   }

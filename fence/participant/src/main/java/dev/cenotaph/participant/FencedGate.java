@@ -58,7 +58,8 @@ final class FencedGate implements Gate {
   private final AtomicLong heldBytes = new AtomicLong();
   private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
 
-  // Set from the first such arrival until the next round goes out, so that the loop wakes once.
+  // Each flag is set by the first write or read to arrive, and cleared when the next round leaves.
+  // That wakes the loop once a round, and not once a request.
   private final AtomicBoolean writeAsked = new AtomicBoolean();
   private final AtomicBoolean readAsked = new AtomicBoolean();
 
@@ -138,7 +139,8 @@ final class FencedGate implements Gate {
   private void seekPassage(long wantedAt) {
     if (node.condition() == Condition.SERVING && node.lease().covers()) {
       roundStarting();
-      // Asked again, because the lease covers only what had arrived when it was checked.
+      // The lease is checked again, because the first check does not cover requests that arrived
+      // after it.
       if (node.lease().covers()) {
         release(true);
         return;
@@ -153,8 +155,9 @@ final class FencedGate implements Gate {
     while (condition == Condition.SERVING && !waiting.isEmpty() && waiting.peek().round <= passed) {
       waiting.remove().pass();
     }
-    // A primary may have seen a reopening before a majority had. Without that fence, its replica
-    // would drop the subject's new rows.
+    // A replayed record also waits for the fences that it was first judged by. A primary may have
+    // seen a reopening before a majority had, and without that fence its replica would drop the
+    // subject's new rows.
     while (condition != Condition.DIVERGED
         && !replays.isEmpty()
         && replays.peek().round <= passed
@@ -164,7 +167,7 @@ final class FencedGate implements Gate {
     admission.flush();
   }
 
-  void expireOverdue() {
+  void expireTimedOut() {
     collect();
     long cutoff = loop.nanos() - settings.deadline().toNanos();
     while (!waiting.isEmpty() && waiting.peek().arrivedAt - cutoff <= 0) {
@@ -184,7 +187,10 @@ final class FencedGate implements Gate {
     return writes;
   }
 
-  /** An idle gate takes a request of any size. */
+  /**
+   * Takes memory from the budget. An empty gate accepts a request of any size, which could
+   * otherwise never pass.
+   */
   private boolean reserve(long bytes) {
     long before = heldBytes.getAndAdd(bytes);
     if (before > 0 && before + bytes > settings.memoryBytes()) {
@@ -219,7 +225,7 @@ final class FencedGate implements Gate {
     request.write = write;
     arrivals.add(request);
     AtomicBoolean asked = write ? writeAsked : readAsked;
-    // A write's round is due soon enough for a read.
+    // A read shares any round that a write has already asked for.
     if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {
       loop.execute(() -> seekPassage(pacer.wantedAt(write)));
     }

@@ -4,7 +4,7 @@ package dev.cenotaph.participant;
 public final class GateClosedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** Why. */
+  /** Why the gate refused the read. */
   public enum Kind {
     OVERLOADED,
     UNVERIFIED,

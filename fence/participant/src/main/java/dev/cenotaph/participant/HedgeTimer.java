@@ -1,8 +1,9 @@
 package dev.cenotaph.participant;
 
 /**
- * Tells a late round from one that is only on its way. Across a network rounds overlap, so an
- * unpassed one is no sign of a slow member. It times one round at a time. Gate loop only.
+ * Says when a round has taken much longer than usual, so that the next should go to every member.
+ * Rounds overlap on a slow network, so it is not enough that one has yet to pass. It times one
+ * round at a time. Gate loop only.
  */
 final class HedgeTimer {
   private static final int TIMES_THE_USUAL = 3;

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The node's side of a lease, if its store has chosen one. Gate loop only.
  *
  * <p>A passed round gives a lease that runs from when the round was <em>sent</em>. Each member that
- * answered holds back later acknowledgements until the node reports their fences or the lease is
- * over, so while it lasts the node's copy holds every acknowledged erasure.
+ * answered delays the acknowledgement of later erasures until the node reports that it has their
+ * fences, or the lease ends. So while the lease lasts, the node's copy holds every acknowledged
+ * erasure.
  */
 final class HeldLease {
   /** A round that has not passed in this time means an outage. */
@@ -41,14 +42,14 @@ final class HeldLease {
     endsAt = loop.nanos();
   }
 
-  /** 0 if the store has no lease. */
+  /** The lease's length, or 0 if the store has no lease. */
   int lengthMs() {
     return terms == null ? 0 : (int) terms.length().toMillis();
   }
 
   /**
-   * Gives the lease to an engine that has the fences up to {@code installed}. Only those are
-   * reported from now on, and the node's own requests always wait for a barrier.
+   * Passes the lease to a mirrored engine. From now on the node reports only the fences that the
+   * engine has {@code installed}, and its own requests always wait for a barrier.
    */
   void handOn(LongSupplier installed) {
     this.installed = installed;
@@ -67,7 +68,10 @@ final class HeldLease {
     return endsAt;
   }
 
-  /** An earlier incarnation can renew its lease until this one's first round has passed. */
+  /**
+   * Notes the longest lease that an earlier incarnation may hold. That process can go on renewing
+   * it until this one's first round has passed.
+   */
   void begin(Duration longestEarlier) {
     // Doubled, because that process may run on another machine's clock.
     earlierLeaseNanos = 2 * longestEarlier.toNanos();

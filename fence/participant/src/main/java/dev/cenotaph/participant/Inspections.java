@@ -29,7 +29,10 @@ import java.util.function.Consumer;
 final class Inspections {
   private static final int BATCH = 1024;
 
-  /** Three passes' findings must fit in one receipt. What is over goes in a later pass. */
+  /**
+   * The findings of all three lanes must fit in one receipt. Sweeps beyond this limit are left for
+   * a later pass.
+   */
   private static final int BYTES_PER_PASS = 256 << 10;
 
   private static final int SPELLINGS = 16;
@@ -63,7 +66,7 @@ final class Inspections {
     return reminders;
   }
 
-  /** Says who hears of confirmed erasures that have been swept once more. */
+  /** Sets the listener that is told when confirmed erasures have been swept again. */
   void onSweptAgain(Consumer<Positions> listener) {
     sweptAgain = listener;
   }
@@ -72,7 +75,7 @@ final class Inspections {
     otherSubjects = declared;
   }
 
-  /** A recovered authority may have lost the coverage. */
+  /** Sends the list of covered tables again, since a recovered authority may have lost it. */
   void rejoin() {
     coverageSent = 0;
   }
@@ -116,7 +119,10 @@ final class Inspections {
         failed);
   }
 
-  /** The survey comes second, so that it also vouches for the time of the count. */
+  /**
+   * Surveys the store after inspecting it, so that a fault that arose during the inspection is
+   * noticed.
+   */
   private Seen look(Inspector inspector, List<Sweep> swept) throws IOException {
     List<Finding> findings =
         inspector.inspect(swept.stream().map(sweep -> Target.of(fences, sweep.position)).toList());

@@ -11,10 +11,14 @@ import java.util.Map;
  * The backups that a node's certificates name.
  *
  * <p>A built-in store lists its backup folder, which a restore leaves alone. An external store
- * lists notes that a restore takes away, so its list is added to the one that the authority holds.
+ * keeps its list with its data, where a restore rolls it back, so that list is merged into the one
+ * that the authority holds.
  */
 final class KnownBackups {
-  /** An id that is used again names another backup, and the first may still exist. */
+  /**
+   * A backup's id and time together, because an id may be reused while the older backup still
+   * exists.
+   */
   private record Name(String id, long takenAtMs) {
     static Name of(BackupRecord backup) {
       return new Name(backup.getId(), backup.getTakenAtMs());

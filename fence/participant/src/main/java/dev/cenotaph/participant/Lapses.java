@@ -17,7 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The erasures whose confirmation a find has withdrawn. Gate loop only.
+ * Tracks <em>lapses</em>: erasures whose confirmation was withdrawn because a patrol or a recheck
+ * found one of their rows. Gate loop only.
  *
  * <p>The order is: commit the find, remove the rows, scan the whole store without another find, and
  * only then let the saga sweep and verify. Removing first could lose the alarm in a crash. Letting
@@ -27,7 +28,7 @@ final class Lapses {
   private static final Logger LOG = LoggerFactory.getLogger(Lapses.class);
 
   /** Lets slow work learn which erasures had a find while it ran. */
-  static final class Witness {
+  static final class FindTracker {
     private Positions seen = Positions.NONE;
 
     void reset() {
@@ -42,15 +43,20 @@ final class Lapses {
   private final Receipts receipts;
   private final Saga saga;
   private final Counter alarms;
-  private final List<Witness> witnesses = new ArrayList<>();
+  private final List<FindTracker> trackeres = new ArrayList<>();
 
-  /** Kept from the saga, and those of them whose find the authority has committed. */
+  /** The lapsed erasures, which the saga may not confirm yet. */
   private Positions held = Positions.NONE;
 
   private Positions committed = Positions.NONE;
+
+  /** Every erasure that has ever lapsed on this node. */
   private Positions ever = Positions.NONE;
 
-  /** Withdrawn by a recovery of the authority alone, with no find that is still open. */
+  /**
+   * Erasures that a recovery of the authority has withdrawn as a precaution, though no row was
+   * found.
+   */
   private Positions doubted = Positions.NONE;
 
   Lapses(Receipts receipts, Saga saga, MeterRegistry metrics) {
@@ -66,7 +72,7 @@ final class Lapses {
     doubted = recovered.minus(lapsed);
     held = held.plus(lapsed).plus(doubted);
     committed = committed.plus(lapsed).plus(doubted);
-    // A scan or a purge that is under way began too early to count for them.
+    // A scan or a purge that is already under way began too early to vouch for these erasures.
     unsettle(recovered);
     ever = ever.plus(Positions.from(record.getEverLapsed()));
     saga.hold(held);
@@ -77,7 +83,7 @@ final class Lapses {
     return ever.minus(receipts.confirmed()).minus(doubted);
   }
 
-  /** Withdraws again those of them that a recovered authority does not know of. */
+  /** Reports again those lapses that a recovered authority has forgotten. */
   void reportAgain(Positions withdrawn) {
     Positions forgotten = withdrawn.intersect(receipts.confirmed().plus(doubted));
     if (forgotten.isEmpty()) {
@@ -90,10 +96,10 @@ final class Lapses {
     found(uncounted, Find.Finder.RECOVERY, () -> {});
   }
 
-  Witness witness() {
-    Witness witness = new Witness();
-    witnesses.add(witness);
-    return witness;
+  FindTracker trackFinds() {
+    FindTracker tracker = new FindTracker();
+    trackeres.add(tracker);
+    return tracker;
   }
 
   /** The confirmations that the authority holds, and that no find has withdrawn. */
@@ -101,7 +107,10 @@ final class Lapses {
     return receipts.confirmed().minus(held);
   }
 
-  /** Those of which no row should be left. Until its quarantine ends, a node owes some sweeps. */
+  /**
+   * The erasures of which no row should be left. In quarantine that leaves out the lapsed ones,
+   * which the node may have yet to sweep.
+   */
   Positions swept() {
     return saga.quarantined() ? standing() : standing().plus(held);
   }
@@ -110,7 +119,10 @@ final class Lapses {
     return held;
   }
 
-  /** Those that a scan which begins now may {@link #release}. */
+  /**
+   * The lapses that the authority has committed. A clean scan that begins now may {@link #release}
+   * them.
+   */
   Positions committed() {
     return committed;
   }
@@ -119,7 +131,10 @@ final class Lapses {
     return ever;
   }
 
-  /** Reports rows by position, each standing or held. Runs {@code then} at the commit. */
+  /**
+   * Reports how many rows were found of each confirmed or lapsed erasure, by its position. Runs
+   * {@code then} once the authority has committed the report.
+   */
   void found(SortedMap<Long, Long> rows, Find.Finder finder, Runnable then) {
     Positions positions = Positions.of(Longs.toArray(rows.keySet()));
     Positions fresh = positions.minus(held.minus(doubted));
@@ -146,9 +161,9 @@ final class Lapses {
         });
   }
 
-  /** Says that no scan or purge that has begun by now counts for these erasures. */
+  /** Keeps any scan or purge that is already under way from vouching for these erasures. */
   void unsettle(Positions positions) {
-    witnesses.forEach(witness -> witness.seen = witness.seen.plus(positions));
+    trackeres.forEach(tracker -> tracker.seen = tracker.seen.plus(positions));
   }
 
   /** Hands erasures back to the saga. */

@@ -30,7 +30,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration WHILE_UNREGISTERED = Duration.ofSeconds(1);
 
-  /** A process that rejoins may go on as its node, but must not depose another. */
+  /**
+   * Sent when rejoining. It matches no incarnation, so the request can never replace another
+   * process.
+   */
   private static final long NO_INCARNATION = -1;
 
   /** A store whose scan has not ended after this many stretches is not taken to be empty. */
@@ -42,7 +45,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private final Environment env;
   private final @Nullable Custody custody;
   private @Nullable Saga saga;
-  private volatile @Nullable Maintenance watch;
+  private volatile @Nullable Maintenance maintenance;
   private volatile @Nullable String misconfiguration;
   private long incarnation;
   private Standing standing = Standing.CURRENT;
@@ -64,8 +67,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   /** Empty until the node has its incarnation. Any thread may call. */
-  Optional<Maintenance> watch() {
-    return Optional.ofNullable(watch);
+  Optional<Maintenance> maintenance() {
+    return Optional.ofNullable(maintenance);
   }
 
   /** Any thread may call. */
@@ -79,7 +82,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     advance();
   }
 
-  /** Runs {@code then} at once if the authority would not take a receipt. */
+  /**
+   * Stops the saga, and runs {@code then} once its counts are reported, or at once if they cannot
+   * be.
+   */
   void stopSweeping(Runnable then) {
     if (saga == null || !inGoodStanding() || parts.contact.lost()) {
       then.run();
@@ -112,7 +118,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             });
   }
 
-  /** Says what the node's files have been swept and purged of, so it reads the disk. */
+  /** Builds the request, which says how far the node has swept and purged. It reads the disk. */
   private StartRequest startRequest() throws IOException {
     return introduction()
         .setLeaseMs(parts.lease.lengthMs())
@@ -154,8 +160,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   /**
-   * A new node of an old cluster would otherwise sweep for every erasure there has been. A store
-   * that judges writes itself takes rows behind the gate's back, so its emptiness proves nothing.
+   * Checks whether a new store is empty, which spares it a sweep for every past erasure. A mirrored
+   * engine is not checked, because its clients can add rows without passing this gate.
    */
   private void survey(Positions own, StartReply record) {
     if (custody == null
@@ -208,7 +214,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
       saga.beganEmpty();
     }
     Lapses lapses = new Lapses(receipts, saga, env.metrics());
-    MaintenanceContext post =
+    MaintenanceContext context =
         new MaintenanceContext(
             identity,
             parts.fences,
@@ -218,7 +224,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             lapses,
             env.loops(),
             env.metrics());
-    watch = new Maintenance(post, saga, custody, record.getCustody());
+    maintenance = new Maintenance(context, saga, custody, record.getCustody());
     parts.divergence.judge(parts.fences.position(), record.getHead());
     parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     parts.barrier.begin(self);
@@ -236,9 +242,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
           standing = record.getStanding();
           if (standing == Standing.CURRENT) {
             incarnation = record.getIncarnation();
-            Positions withdrawn = requireNonNull(watch).withdrawn();
+            Positions withdrawn = requireNonNull(maintenance).withdrawn();
             requireNonNull(saga).rejoin(record, self(record));
-            requireNonNull(watch).rejoin(record.getCustody(), withdrawn);
+            requireNonNull(maintenance).rejoin(record.getCustody(), withdrawn);
             parts.divergence.judge(parts.fences.position(), record.getHead());
             parts.barrier.rejoin(self(record));
             parts.logMarks.rejoin();
@@ -279,12 +285,12 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     parts.barrier.tick();
     parts.divergence.tick();
     advance();
-    parts.gate.expireOverdue();
-    if (watch != null && inGoodStanding()) {
-      watch.survey();
+    parts.gate.expireTimedOut();
+    if (maintenance != null && inGoodStanding()) {
+      maintenance.survey();
     }
     if (condition == Condition.SERVING) {
-      requireNonNull(watch).tick(parts.barrier.directives());
+      requireNonNull(maintenance).tick(parts.barrier.directives());
     }
     publish();
   }
@@ -332,7 +338,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (saga != null && saga.quarantined()) {
       return Condition.QUARANTINED;
     }
-    return opened && (watch == null || watch.surveyed()) && parts.barrier.passed() > 0
+    return opened && (maintenance == null || maintenance.surveyed()) && parts.barrier.passed() > 0
         ? Condition.SERVING
         : Condition.STARTING;
   }

@@ -96,10 +96,10 @@ public final class LiveParticipant implements AutoCloseable {
     gauge("cenotaph.saga.exceptions", () -> participant.status().exceptions());
     gauge(
         "cenotaph.patrol.covered",
-        () -> participant.watch().map(Maintenance::patrolCovered).orElse(0.0));
+        () -> participant.maintenance().map(Maintenance::patrolCovered).orElse(0.0));
     gauge(
         "cenotaph.purge.overdue",
-        () -> participant.watch().filter(Maintenance::purgeOverdue).isPresent() ? 1 : 0);
+        () -> participant.maintenance().filter(Maintenance::purgeOverdue).isPresent() ? 1 : 0);
     gauge("cenotaph.gate.held.bytes", participant::heldBytes);
     gauge("cenotaph.audit.spool.bytes", participant::spoolBytes);
   }
@@ -127,7 +127,7 @@ public final class LiveParticipant implements AutoCloseable {
         .completeOnTimeout(null, LAST_REPORT_MS, TimeUnit.MILLISECONDS)
         .join();
     link.close();
-    participant.watch().ifPresent(Maintenance::stop);
+    participant.maintenance().ifPresent(Maintenance::stop);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).close();
     }

@@ -17,14 +17,20 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * A node's audit spool, with a thread and connections of its own. It outlives the participants that
- * share it, because an operator repairs a node just when it has none. It connects to the authority
- * only once it has something to ship.
+ * share it, because an operator's repair must be audited while the node has no participant. It
+ * connects to the authority only once it has something to ship.
  */
 public final class LiveSpool implements AutoCloseable {
-  /** Above the size at which writes are turned away, since a backup is wanted most in an outage. */
+  /**
+   * The spool takes operators' actions after it has stopped taking writes, since a backup is wanted
+   * most in an outage.
+   */
   private static final long MAX_BYTES = 2 * Settings.DEFAULT.spoolBytes();
 
-  /** How long an operator waits for the audit log before the spool must do. */
+  /**
+   * How long an action waits to reach the audit log. After that it goes ahead, since it is safe in
+   * the spool.
+   */
   private static final long PATIENCE_S = 3;
 
   private static final long SAVE_DEADLINE_S = 60;
@@ -34,7 +40,7 @@ public final class LiveSpool implements AutoCloseable {
   private final GrpcAuthorityLink link;
   private final SpoolShipper shipper;
 
-  /** Ships at once what an earlier process, or a restore, left. */
+  /** Opens the spool, and starts to ship whatever an earlier process or a restore left in it. */
   public LiveSpool(NodeConfig config, Path folder, MeterRegistry metrics) {
     spool = open(config, folder);
     NetworkThread thread = new NetworkThread("audit-spool");

@@ -24,7 +24,10 @@ public final class LogMarks {
     this.loop = loop;
   }
 
-  /** The record when this incarnation began; see {@link NodeCustody#getLog} for a missing one. */
+  /**
+   * The record as it was when this incarnation began. {@link NodeCustody#getLog} says what a
+   * missing one means.
+   */
   public CompletableFuture<Optional<LogMark>> atStart() {
     return atStart.copy();
   }
@@ -44,7 +47,7 @@ public final class LogMarks {
     atStart.complete(record.hasLog() ? Optional.of(record.getLog()) : Optional.empty());
   }
 
-  /** A recovered authority may have an older mark, or none. */
+  /** Sends the newest mark again, since a recovered authority may have an older one, or none. */
   void rejoin() {
     if (newest != null) {
       send(newest, () -> {});

@@ -13,38 +13,42 @@ import org.jspecify.annotations.Nullable;
 final class Maintenance {
   private record Duties(Patrol patrol, Purging purging, BackupReports backups) {}
 
-  private final MaintenanceContext post;
+  private final MaintenanceContext context;
   private final Rechecks rechecks;
   private final FaultWatch faults;
   private final @Nullable Duties duties;
   private final PurgeReports purgeReports;
   private boolean restoring;
 
-  Maintenance(MaintenanceContext post, Saga saga, @Nullable Custody custody, NodeCustody record) {
-    this.post = post;
-    post.lapses().adopt(record);
-    Worker errands = post.newWorker("watch");
-    rechecks = new Rechecks(post, errands);
-    faults = new FaultWatch(post, saga, record);
+  Maintenance(
+      MaintenanceContext context, Saga saga, @Nullable Custody custody, NodeCustody record) {
+    this.context = context;
+    context.lapses().adopt(record);
+    Worker errands = context.newWorker("maintenance");
+    rechecks = new Rechecks(context, errands);
+    faults = new FaultWatch(context, saga, record);
     duties =
         custody == null
             ? null
             : new Duties(
-                new Patrol(post, post.tools().surveyor().guard(custody.scan()), record),
-                new Purging(post, custody.purger(), record),
-                new BackupReports(post, errands, custody.backups(), record.getBackups()));
-    purgeReports = new PurgeReports(post.receipts(), duties == null ? null : duties.purging);
+                new Patrol(context, context.tools().surveyor().guard(custody.scan()), record),
+                new Purging(context, custody.purger(), record),
+                new BackupReports(context, errands, custody.backups(), record.getBackups()));
+    purgeReports = new PurgeReports(context.receipts(), duties == null ? null : duties.purging);
     restoring = record.hasRestoring();
   }
 
   Positions withdrawn() {
-    return post.lapses().withdrawn();
+    return context.lapses().withdrawn();
   }
 
-  /** Does again what a recovered authority has forgotten, given what was {@link #withdrawn}. */
+  /**
+   * Repeats the reports that a recovered authority has forgotten. {@code withdrawn} is what {@link
+   * #withdrawn} gave before the node rejoined.
+   */
   void rejoin(NodeCustody record, Positions withdrawn) {
-    post.lapses().adopt(record);
-    post.lapses().reportAgain(withdrawn);
+    context.lapses().adopt(record);
+    context.lapses().reportAgain(withdrawn);
     faults.rejoin(record);
     purgeReports.rejoin();
     restoring = record.hasRestoring();
@@ -54,7 +58,10 @@ final class Maintenance {
     }
   }
 
-  /** Also in quarantine, which a fault could otherwise prolong with nobody told. */
+  /**
+   * Surveys the store. This runs in quarantine too, or a fault could prolong the quarantine
+   * unreported.
+   */
   void survey() {
     faults.tick();
   }
@@ -63,15 +70,17 @@ final class Maintenance {
     return faults.surveyed();
   }
 
-  /** Only while the node serves: before that, rows of confirmed erasures are to be expected. */
+  /**
+   * Call it only while the node serves. Before that, rows of confirmed erasures are to be expected.
+   */
   void tick(Directives directives) {
     if (restoring) {
       restoring = false;
-      post.receipts().observe(Observation.newBuilder().setQuarantinePassed(true), () -> {});
+      context.receipts().observe(Observation.newBuilder().setQuarantinePassed(true), () -> {});
     }
     rechecks.tick(directives.getRechecksList());
     if (duties == null) {
-      post.lapses().release(post.lapses().committed());
+      context.lapses().release(context.lapses().committed());
     } else {
       duties.patrol.tick();
       duties.purging.tick(directives.getPurgeThrough());
@@ -80,7 +89,10 @@ final class Maintenance {
     purgeReports.tick(directives);
   }
 
-  /** Any thread may call this and the next two. */
+  /**
+   * How much of the latest patrol is done. Any thread may call this, {@link #purgeOverdue} and
+   * {@link #stop}.
+   */
   double patrolCovered() {
     return duties == null ? 0 : duties.patrol.covered();
   }

@@ -28,8 +28,8 @@ record MaintenanceContext(
   }
 
   /**
-   * Runs a task once the node holds every fence acknowledged before the call. Without that, a row
-   * could be blamed on an erasure whose subject had been reopened.
+   * Runs a task once the node holds every fence acknowledged before the call. Without that, the new
+   * row of a subject that was just reopened could be mistaken for an erased one.
    */
   void withFreshFences(Runnable task) {
     long round = barrier.nextRound();

@@ -16,10 +16,13 @@ final class MemberRoute {
 
   static final int MANY_FENCES = 8192;
 
-  /** A member with this many rounds unanswered is asked only at the pace of resending. */
+  /** A member with this many unanswered rounds is asked only once per resend interval. */
   private static final int WINDOW = 64;
 
-  /** Each lost turn doubles the next, or a busy authority would be asked for everything thrice. */
+  /**
+   * The longest wait for a large fetch. The wait doubles after each timeout, or a busy authority
+   * would be asked for the same fences by way of every member.
+   */
   private static final long MOST_FETCH_NANOS = 16 * RESEND_NANOS;
 
   private static final class Member {

@@ -99,7 +99,10 @@ public final class Mirror {
     return true;
   }
 
-  /** A lease rests on the fences that came with it, so it is granted only after them. */
+  /**
+   * Installs the new fences and then renews the lease, which is valid only once the engine has
+   * them.
+   */
   private void update() {
     long first = installed + 1;
     long last = Math.min(fences.position(), installed + FENCES_PER_INSTALL);

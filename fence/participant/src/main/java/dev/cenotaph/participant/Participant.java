@@ -28,7 +28,10 @@ public final class Participant {
   public record Status(
       Condition condition, long incarnation, long fencePosition, long backlog, int exceptions) {}
 
-  /** A store's rows. With no custody it is never patrolled, and never shown as purged. */
+  /**
+   * How the node reaches a store's rows. A store with no custody is never patrolled, and never
+   * shown as purged.
+   */
   public record Storage(Engine engine, Verifier verifier, @Nullable Custody custody) {}
 
   private final String node;
@@ -127,7 +130,10 @@ public final class Participant {
     return saved;
   }
 
-  /** Answers another node's barrier on the gate's loop, or never. Any thread may call. */
+  /**
+   * Answers another node's barrier on the gate's loop. The request may be dropped unanswered. Any
+   * thread may call.
+   */
   public void relay(BarrierRequest request, Consumer<BarrierReply> answer) {
     parts.loop.execute(() -> parts.relay.ask(request, answer));
   }
@@ -169,7 +175,10 @@ public final class Participant {
     return life.status();
   }
 
-  /** This process, and up to {@code limit} of its fences, for a recovery. Any thread may call. */
+  /**
+   * Describes this process and gives up to {@code limit} of its fences, for a recovery of the
+   * authority. Any thread may call.
+   */
   public FenceCopyReply fenceCopy(long after, long limit) {
     LogHead head = parts.fences.head();
     long from = Math.min(after, head.getPosition());
@@ -184,9 +193,9 @@ public final class Participant {
         .build();
   }
 
-  /** Empty until the node has its incarnation. */
-  Optional<Maintenance> watch() {
-    return life.watch();
+  /** The node's maintenance, or empty until the node has its incarnation. */
+  Optional<Maintenance> maintenance() {
+    return life.maintenance();
   }
 
   long heldBytes() {
@@ -197,7 +206,7 @@ public final class Participant {
     return parts.spool.bytes();
   }
 
-  /** Only once the loops have stopped. */
+  /** Call it only once the loops have stopped. */
   void closeFiles() {
     parts.fences.close();
     if (parts.ownSpool != null) {

@@ -21,7 +21,10 @@ final class Patrol {
   private static final Logger LOG = LoggerFactory.getLogger(Patrol.class);
   private static final int STRETCH_ROWS = 2048;
 
-  /** While an erasure waits for a clean pass. */
+  /**
+   * The least share of the time that the patrol takes while a lapsed erasure waits for a clean
+   * pass.
+   */
   private static final int HURRIED_PERCENT = 25;
 
   /** A stretch that took longer was probably paused, and earns no extra rest. */
@@ -33,18 +36,18 @@ final class Patrol {
 
   private record Step(RowScan.Stretch stretch, Suspects suspects, long workNanos) {}
 
-  private final MaintenanceContext post;
+  private final MaintenanceContext context;
   private final Loop loop;
   private final Lapses lapses;
   private final RowScan scan;
   private final Schedule schedule;
   private final Worker worker;
-  private final Lapses.Witness finds;
+  private final Lapses.FindTracker finds;
   private final Counter rowsScanned;
   private final Counter passes;
   private final Counter failures;
 
-  /** Null between passes. */
+  /** The pass that is under way, or null between passes. */
   private PatrolPass.@Nullable Builder pass;
 
   private String cursor = "";
@@ -58,17 +61,17 @@ final class Patrol {
   private boolean reporting;
   private volatile double covered;
 
-  Patrol(MaintenanceContext post, RowScan scan, NodeCustody record) {
-    this.post = post;
+  Patrol(MaintenanceContext context, RowScan scan, NodeCustody record) {
+    this.context = context;
     this.scan = scan;
-    loop = post.loop();
-    lapses = post.lapses();
-    schedule = post.identity().store().schedule();
-    worker = post.newWorker("patrol");
-    finds = lapses.witness();
-    rowsScanned = post.metrics().counter("cenotaph.patrol.rows");
-    passes = post.metrics().counter("cenotaph.patrol.passes");
-    failures = post.metrics().counter("cenotaph.patrol.failures");
+    loop = context.loop();
+    lapses = context.lapses();
+    schedule = context.identity().store().schedule();
+    worker = context.newWorker("patrol");
+    finds = lapses.trackFinds();
+    rowsScanned = context.metrics().counter("cenotaph.patrol.rows");
+    passes = context.metrics().counter("cenotaph.patrol.passes");
+    failures = context.metrics().counter("cenotaph.patrol.failures");
     nextPassAt = loop.nanos();
     reportedAt = loop.nanos();
     if (record.hasPass() && lapses.held().isEmpty()) {
@@ -84,7 +87,7 @@ final class Patrol {
     return covered;
   }
 
-  /** Only while the node serves. */
+  /** Call it only while the node serves. */
   void tick() {
     if (stepping || reporting) {
       return;
@@ -112,14 +115,14 @@ final class Patrol {
         () -> {
           long began = loop.nanos();
           RowScan.Stretch stretch = scan.scan(from, STRETCH_ROWS);
-          Suspects suspects = Suspects.among(stretch.rows(), post.fences(), confirmed);
+          Suspects suspects = Suspects.among(stretch.rows(), context.fences(), confirmed);
           return new Step(stretch, suspects, loop.nanos() - began);
         },
         step -> {
           if (step.suspects.rows().isEmpty()) {
             advance(current, step);
           } else {
-            post.withFreshFences(() -> judgeAgain(current, step, confirmed));
+            context.withFreshFences(() -> judgeAgain(current, step, confirmed));
           }
         },
         this::failed);
@@ -127,7 +130,7 @@ final class Patrol {
 
   private void judgeAgain(PatrolPass.Builder current, Step first, Positions confirmed) {
     worker.call(
-        () -> Suspects.among(first.suspects.rows(), post.fences(), confirmed),
+        () -> Suspects.among(first.suspects.rows(), context.fences(), confirmed),
         suspects -> {
           Step step = new Step(first.stretch, suspects, first.workNanos);
           if (suspects.rows().isEmpty()) {
@@ -140,8 +143,9 @@ final class Patrol {
   }
 
   private void remove(PatrolPass.Builder current, Step step) {
-    ReadFilter fences = new Judge(post.fences());
-    post.tools()
+    ReadFilter fences = new Judge(context.fences());
+    context
+        .tools()
         .engineWorker()
         .call(
             () ->
@@ -177,7 +181,7 @@ final class Patrol {
     rest((double) Math.min(step.workNanos, LONGEST_WORK_NANOS), () -> step(current));
   }
 
-  /** Rests in naps, so that a lapse can cut it short. */
+  /** Rests in short steps, so that the patrol speeds up soon after a lapse. */
   private void rest(double workNanos, Runnable then) {
     int percent = Math.max(schedule.patrolShare(), lapses.held().isEmpty() ? 0 : HURRIED_PERCENT);
     double factor = 100.0 / percent - 1;
@@ -194,7 +198,7 @@ final class Patrol {
   private void report(Observation.Builder observation) {
     reporting = true;
     reportedAt = loop.nanos();
-    post.receipts().observe(observation, () -> reporting = false);
+    context.receipts().observe(observation, () -> reporting = false);
   }
 
   private void failed(Exception error) {

@@ -20,9 +20,9 @@ public interface Purger {
   void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException;
 
   /**
-   * What the last purge of the files now present was given. It outlasts a restart. A restore, a
-   * reseed or an older copy of the log brings old bytes back, and rewinds it with them. Any thread
-   * may call.
+   * The {@code swept} positions of the last purge of the files now present. The answer survives a
+   * restart. A restore, a reseed or an older copy of the log brings old bytes back, and must bring
+   * back the older answer too. Any thread may call.
    */
   Positions purged() throws IOException;
 }

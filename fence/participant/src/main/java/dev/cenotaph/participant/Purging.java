@@ -26,22 +26,28 @@ final class Purging {
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
   private static final int SEARCH_BATCH = 4096;
 
-  private final MaintenanceContext post;
+  private final MaintenanceContext context;
   private final Loop loop;
   private final Purger purger;
   private final Worker worker;
-  private final Lapses.Witness finds;
+  private final Lapses.FindTracker finds;
   private final Timer runs;
   private final Counter failures;
   private final long deadlineNanos;
 
-  /** Confirmed positions that ask for no purge: the purged, reopenings, and other shards'. */
+  /**
+   * Confirmed positions that need no purge: those already purged, reopenings, and erasures of other
+   * shards' subjects.
+   */
   private Positions settled;
 
-  /** Those that are known to ask for one. The search stops at the first. */
+  /**
+   * Confirmed positions that are known to need a purge. One is enough to schedule it, so the search
+   * stops there.
+   */
   private volatile Positions owed = Positions.NONE;
 
-  /** Nothing confirmed before this is unpurged, so the deadline runs from here. */
+  /** Every erasure confirmed before this time is purged, so the deadline is counted from it. */
   private volatile long cleanAt;
 
   /** How long before the deadline a purge starts. */
@@ -52,15 +58,15 @@ final class Purging {
   private volatile boolean stopped;
   private volatile @Nullable DutyCycle running;
 
-  Purging(MaintenanceContext post, Purger purger, NodeCustody record) {
-    this.post = post;
+  Purging(MaintenanceContext context, Purger purger, NodeCustody record) {
+    this.context = context;
     this.purger = purger;
-    loop = post.loop();
-    worker = post.newWorker("purge");
-    finds = post.lapses().witness();
-    runs = post.metrics().timer("cenotaph.purge.runs");
-    failures = post.metrics().counter("cenotaph.purge.failures");
-    Duration deadline = post.identity().store().schedule().purgeDeadline();
+    loop = context.loop();
+    worker = context.newWorker("purge");
+    finds = context.lapses().trackFinds();
+    runs = context.metrics().timer("cenotaph.purge.runs");
+    failures = context.metrics().counter("cenotaph.purge.failures");
+    Duration deadline = context.identity().store().schedule().purgeDeadline();
     deadlineNanos = deadline.toNanos();
     leadNanos = deadlineNanos / 2;
     settled = Positions.from(record.getPurged());
@@ -100,14 +106,14 @@ final class Purging {
     }
   }
 
-  /** Only while the node serves. */
+  /** Call it only while the node serves. */
   void tick(long purgeThrough) {
     if (busy) {
       return;
     }
     settled = settled.minus(finds.seen());
     finds.reset();
-    Positions standing = post.lapses().standing();
+    Positions standing = context.lapses().standing();
     owed = owed.intersect(standing);
     Positions asked = Positions.range(1, purgeThrough);
     if (!owed.intersect(asked).isEmpty() || (!owed.isEmpty() && leftNanos() <= leadNanos)) {
@@ -126,14 +132,17 @@ final class Purging {
     return cleanAt + deadlineNanos - loop.nanos();
   }
 
-  /** A find is purged wherever it was made, even on a shard that does not own the subject. */
+  /**
+   * Works out which of these positions need a purge. An erasure whose rows were found here needs
+   * one even if another shard owns its subject.
+   */
   private void search(Positions positions) {
     busy = true;
     worker.call(
-        () -> Sweep.positionsOf(Sweep.owedBy(post.identity(), post.fences(), positions)),
+        () -> Sweep.positionsOf(Sweep.owedBy(context.identity(), context.fences(), positions)),
         own -> {
           busy = false;
-          owed = owed.plus(own).plus(positions.intersect(post.lapses().ever()));
+          owed = owed.plus(own).plus(positions.intersect(context.lapses().ever()));
           settled = settled.plus(positions.minus(owed));
         },
         this::failed);
@@ -143,8 +152,8 @@ final class Purging {
     busy = true;
     long beganAt = loop.nanos();
     PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
-    // It speeds up from the time that it was due to start, and has no rests half way to the
-    // deadline.
+    // The purge is gentle at the time when it is due to start. It then speeds up, and takes no
+    // rests once half of the time to the deadline has gone.
     DutyCycle cycle =
         new DutyCycle(loop::nanos, () -> DutyCycle.shareAt(2 - 2.0 * leftNanos() / leadNanos));
     running = cycle;
@@ -153,8 +162,8 @@ final class Purging {
     }
     worker.run(
         () -> {
-          post.fences().sync();
-          purger.purge(swept, Tombstones.of(post.fences()), cycle);
+          context.fences().sync();
+          purger.purge(swept, Tombstones.of(context.fences()), cycle);
         },
         () -> {
           long tookNanos = loop.nanos() - beganAt;
@@ -167,7 +176,7 @@ final class Purging {
           lastError = "";
           cleanAt = beganAt;
           run.setPositions(purged.toMessage());
-          post.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
+          context.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
         },
         this::failed);
   }

@@ -81,7 +81,10 @@ final class Quorum {
     return members.get(number).applied > fences.position();
   }
 
-  /** Answers from an earlier era must not clear a round later. */
+  /**
+   * Forgets the answers that are waiting for fences, so that none from before a recovery can clear
+   * a round.
+   */
   void forgetOwed() {
     members.forEach(member -> member.owed = null);
   }
@@ -91,7 +94,9 @@ final class Quorum {
     return majority(member -> member.contradicts);
   }
 
-  /** Whether a majority's last answers fell short of the node's copy, as they may briefly. */
+  /**
+   * Whether a majority last reported fewer fences than the node holds. That is normal for a moment.
+   */
   boolean fallsShort() {
     return majority(member -> member.fellShort);
   }

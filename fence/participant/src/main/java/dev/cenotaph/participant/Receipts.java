@@ -35,7 +35,10 @@ final class Receipts {
   private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
   private Incarnation from;
 
-  /** Each source waits for its last observation to be committed, which bounds these two. */
+  /**
+   * Observations to send, and their callbacks. Both are bounded, because each sender waits for its
+   * last observation to be committed.
+   */
   private final List<Observation> observations = new ArrayList<>();
 
   private final Queue<Runnable> observers = new ArrayDeque<>();
@@ -83,7 +86,7 @@ final class Receipts {
     report.setRowsRemoved(report.getRowsRemoved() + rows);
   }
 
-  /** Sends the reports that have found no receipt to share for a while. */
+  /** Sends the waiting sweep reports if no receipt has gone out for a while. */
   void flushProgress() {
     if (!reports.isEmpty() && loop.nanos() - sentAt >= PROGRESS_NANOS) {
       flush();
@@ -142,7 +145,8 @@ final class Receipts {
     while (next.getReportsCount() < REPORTS_PER_RECEIPT && !reports.isEmpty()) {
       next.addReports(reports.pollFirstEntry().getValue());
     }
-    // A position is confirmed no earlier than its count of rows is reported.
+    // An erasure whose report does not fit is confirmed in a later receipt, so that its count of
+    // rows never arrives after it.
     Positions confirming =
         reports.isEmpty()
             ? verified
@@ -166,7 +170,8 @@ final class Receipts {
         member -> link.confirm(member, receipt.toBuilder().setFrom(from).build()),
         reply -> {
           if (reply.getStanding() == Standing.RECOVERED) {
-            // The next barrier gets the same answer, and has the node rejoin.
+            // The next barrier gets the same answer and makes the node rejoin, after which this can
+            // succeed.
             loop.schedule(WHILE_REJOINING, () -> send(receipt));
             return;
           }

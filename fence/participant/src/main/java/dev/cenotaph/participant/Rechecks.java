@@ -11,32 +11,35 @@ import java.util.List;
 
 /** Has the verifier count an erasure's rows again when an operator asks. Gate loop only. */
 final class Rechecks {
-  /** It holds only if the subject is still at this generation; otherwise new rows may be in it. */
+  /**
+   * A count of a subject's rows. It is valid only if the subject is still at this generation, since
+   * otherwise it may include new rows.
+   */
   private record Count(long rows, String subject, long generation) {}
 
-  private final MaintenanceContext post;
+  private final MaintenanceContext context;
   private final Worker worker;
-  private final Lapses.Witness finds;
+  private final Lapses.FindTracker finds;
 
-  /** Orders are listed, and answered, in rising order. */
+  /** The number of the last order that was answered. Orders are answered in rising order. */
   private long answered;
 
   private boolean busy;
 
-  Rechecks(MaintenanceContext post, Worker worker) {
-    this.post = post;
+  Rechecks(MaintenanceContext context, Worker worker) {
+    this.context = context;
     this.worker = worker;
-    finds = post.lapses().witness();
+    finds = context.lapses().trackFinds();
   }
 
-  /** Only while the node serves. */
+  /** Call it only while the node serves. */
   void tick(List<RecheckOrder> orders) {
     if (!busy) {
       orders.stream()
-          .filter(order -> order.getShard() == post.identity().shard())
+          .filter(order -> order.getShard() == context.identity().shard())
           .filter(order -> order.getNumber() > answered)
           .findFirst()
-          .filter(order -> order.getPosition() <= post.fences().position())
+          .filter(order -> order.getPosition() <= context.fences().position())
           .ifPresent(this::begin);
     }
   }
@@ -45,21 +48,22 @@ final class Rechecks {
     busy = true;
     finds.reset();
     long position = order.getPosition();
-    boolean confirmed = post.lapses().standing().contains(position);
+    boolean confirmed = context.lapses().standing().contains(position);
     RecheckResult.Builder result =
         RecheckResult.newBuilder().setNumber(order.getNumber()).setPosition(position);
     worker.call(
         () -> count(position),
         count ->
-            post.withFreshFences(
+            context.withFreshFences(
                 () -> {
-                  if (post.fences().generation(count.subject) != count.generation
+                  if (context.fences().generation(count.subject) != count.generation
                       || finds.seen().contains(position)) {
                     busy = false;
                     return;
                   }
                   if (confirmed && count.rows > 0) {
-                    post.lapses()
+                    context
+                        .lapses()
                         .found(
                             ImmutableSortedMap.of(position, count.rows),
                             Find.Finder.RECHECK,
@@ -75,17 +79,17 @@ final class Rechecks {
   }
 
   private Count count(long position) throws IOException {
-    FenceLog fences = post.fences();
+    FenceLog fences = context.fences();
     String subject = fences.get(position).getSubject();
     long generation = fences.generation(subject);
 
-    long rows = post.tools().verifier().count(List.of(Target.of(fences, position)))[0];
-    post.tools().surveyor().requireSound();
+    long rows = context.tools().verifier().count(List.of(Target.of(fences, position)))[0];
+    context.tools().surveyor().requireSound();
     return new Count(rows, subject, generation);
   }
 
   private void answer(RecheckResult.Builder result) {
     answered = result.getNumber();
-    post.receipts().observe(Observation.newBuilder().setRechecked(result), () -> busy = false);
+    context.receipts().observe(Observation.newBuilder().setRechecked(result), () -> busy = false);
   }
 }

@@ -20,7 +20,10 @@ import java.util.function.Consumer;
 final class Relay {
   private static final int MAX_WAITING = 16_384;
 
-  /** A node that lacks more fetches them from the authority, and leaves this loop to its gate. */
+  /**
+   * A node that lacks more fences gets no answer and asks the authority, so that this node's own
+   * writes are not delayed.
+   */
   private static final int MAX_FENCES = 256;
 
   private record Waiting(long round, BarrierRequest request, Consumer<BarrierReply> answer) {}
@@ -31,7 +34,9 @@ final class Relay {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private int arrivals;
 
-  /** Most nodes lack the same few fences, which are then read once. */
+  /**
+   * The fences that were read last. Most nodes lack the same few, so this saves reading them again.
+   */
   private BarrierReply lastRead = BarrierReply.getDefaultInstance();
 
   Relay(Barrier barrier, FenceLog fences, MeterRegistry metrics) {

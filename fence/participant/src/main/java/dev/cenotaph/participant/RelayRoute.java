@@ -9,7 +9,10 @@ import java.time.Duration;
  * clock decides only what a round costs. Gate loop only.
  */
 final class RelayRoute {
-  /** What a relay's death adds to the requests that are waiting on it. */
+  /**
+   * How long a relay may take before the authority is asked. It is the delay that a dead relay
+   * causes.
+   */
   static final long PATIENCE_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final long PROBE_GAP_NANOS = Duration.ofMillis(100).toNanos();

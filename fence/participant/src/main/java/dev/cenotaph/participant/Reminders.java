@@ -27,7 +27,7 @@ final class Reminders {
   private final @Nullable RetainingEngine engine;
   private final Worker worker;
 
-  /** Due, and given to the saga. */
+  /** Erasures whose reminders are due, and that the saga has been given already. */
   private Positions inHand = Positions.NONE;
 
   Reminders(SweepPass.Tools tools) {
@@ -101,9 +101,9 @@ final class Reminders {
   }
 
   /**
-   * Gives the erasures whose kept rows a restore may have brought back. Their removal does not show
-   * in the progress, but they have reminders from before the last retention that is known to have
-   * ended.
+   * Gives the erasures whose kept rows a restore may have brought back. The progress does not
+   * record the removal of kept rows. Such erasures are instead recognised by a reminder that is due
+   * no later than the last retention that the authority knows to have ended.
    */
   void rewound(NodeCustody record, Consumer<Positions> then) {
     RetainingEngine store = engine;

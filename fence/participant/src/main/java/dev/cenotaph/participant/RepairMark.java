@@ -3,9 +3,10 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.Positions;
 
 /**
- * Records in a node's progress which of its store's repairs it has withdrawn everything for. The
- * progress is the one thing that every store saves with its rows, so a backup from between a repair
- * and that withdrawal shows for what it is. The mark is a position that no fence log can reach.
+ * Records in a node's progress the latest repair of its store for which the node has withdrawn all
+ * its confirmations. Every store saves its progress with its rows, so a restored backup from
+ * between the repair and the withdrawal is recognised by its older mark. The mark is stored as a
+ * position that no fence log can reach.
  */
 final class RepairMark {
   private static final long BASE = 1L << 62;

@@ -16,7 +16,7 @@ final class RoundTrips {
   private long nextSampleRound;
   private volatile long sentAtNanos;
 
-  /** 0 while none is being timed. */
+  /** The round that is being timed, or 0. */
   private volatile long timedRound;
 
   RoundTrips(Timer timer, LongSupplier nanos) {
@@ -40,7 +40,7 @@ final class RoundTrips {
     }
   }
 
-  /** A broken stream's barrier was lost rather than slow. */
+  /** Drops the sample when a stream breaks, because its barrier was lost and not slow. */
   void abandon() {
     timedRound = 0;
   }

@@ -50,7 +50,7 @@ public interface RowScan {
    */
   long remove(List<Row> rows) throws IOException;
 
-  /** Stands in for {@link #remove}. */
+  /** A replacement for {@link #remove}; see {@link #removingBy}. */
   interface Remover {
     long remove(List<Row> rows) throws IOException;
   }

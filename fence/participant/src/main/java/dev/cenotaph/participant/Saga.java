@@ -40,22 +40,29 @@ final class Saga {
   /** With this many exceptions the engine itself is failing, and new work waits. */
   private static final int MAX_EXCEPTIONS = 100_000;
 
-  /** After this many, which takes three seconds, one subject no longer keeps a node closed. */
+  /**
+   * After this many failures, which take three seconds, an erasure counts as stuck and no longer
+   * keeps the node in quarantine.
+   */
   private static final int STUCK_AFTER_FAILURES = 6;
 
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final int MAX_DOUBLINGS = 8;
   private static final Duration WHILE_STOPPING = Duration.ofMillis(5);
 
-  /** How long positions that asked nothing of this node may wait to share a receipt. */
+  /** How long positions that needed no sweep on this node may wait to share another receipt. */
   private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**
-   * In a larger store they wait this long for each shard, which caps its receipts at 5 a second.
+   * In a store with many shards that wait grows by this much a shard, which limits the store to 5
+   * such receipts a second.
    */
   private static final long RIDE_ALONG_NANOS_PER_SHARD = Duration.ofMillis(200).toNanos();
 
-  /** Taking fences costs a sync of the fence log, so other shards' are left to gather. */
+  /**
+   * Taking up new fences costs a sync of the fence log, so those for other shards' subjects are
+   * taken up only this often.
+   */
   private static final long GATHER_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final class Lane {
@@ -82,21 +89,28 @@ final class Saga {
           Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
               .thenComparingLong(sweep -> sweep.position));
 
+  /** The verified positions, which the engine saves with its rows. */
   private Positions progress = Positions.NONE;
 
-  /** Verified, but not yet durable or reported. */
+  /** Positions that are verified, but not yet saved or reported. */
   private Positions unsaved = Positions.NONE;
 
   /** Positions that are confirmed or in hand. Everything else in the fence log is still to do. */
   private Positions taken = Positions.NONE;
 
+  /** Positions that must be swept before the node may serve. */
   private Positions quarantine = Positions.NONE;
+
+  /** Lapsed positions, which may not be confirmed until {@link #redo}. */
   private Positions held = Positions.NONE;
 
-  /** Withdrawn for a fault. No pass that was under way then may confirm them. */
+  /**
+   * Positions whose confirmation was withdrawn because of a store fault. A pass that was under way
+   * at the time may not confirm them.
+   */
   private Positions distrusted = Positions.NONE;
 
-  /** The latest repair that everything has been distrusted for. */
+  /** The time of the store's latest repair for which every confirmation has been withdrawn. */
   private long repairedAtMs;
 
   private int uncommittedWithdrawals;
@@ -105,7 +119,9 @@ final class Saga {
   private long takenAt;
   private boolean beganEmpty;
 
-  /** Any later fences are other shards'. */
+  /**
+   * Every fence after this position is for a subject that another shard owns, so it is not urgent.
+   */
   private long ownThrough;
 
   /** {@code changed} is run on the gate's loop whenever a lane falls idle. */
@@ -166,8 +182,8 @@ final class Saga {
   }
 
   /**
-   * Confirms none of these lapsed erasures until {@link #redo}. One that a restore has rewound too
-   * is still swept before the node serves.
+   * Keeps these lapsed erasures from being confirmed until {@link #redo}. If a restore has also
+   * undone the sweep of one, it is still swept before the node serves.
    */
   void hold(Positions positions) {
     held = held.plus(positions);
@@ -188,8 +204,9 @@ final class Saga {
   }
 
   /**
-   * Forgets that these were ever verified, on disk too, so that a backup taken from now on does not
-   * claim them. They are taken up again once the result has been run and the lanes are idle.
+   * Forgets that these positions were ever verified, on disk too, so that a later backup does not
+   * claim them. Run the result once the authority has committed the withdrawal. They are swept
+   * again after that, when the lanes are idle.
    */
   Runnable distrust(Positions positions) {
     if (positions.isEmpty()) {
@@ -203,7 +220,8 @@ final class Saga {
   }
 
   private void forgetDistrusted() {
-    // A lapsed erasure that the progress lacks would put the node in quarantine.
+    // Lapsed erasures stay in the progress, because the node would otherwise go into quarantine for
+    // them.
     progress = progress.minus(distrusted.minus(held));
     unsaved = unsaved.minus(distrusted);
     Positions left = progress;
@@ -215,7 +233,10 @@ final class Saga {
             error -> LOG.warn("Cannot save the withdrawal: {}", error.toString()));
   }
 
-  /** Says whether every distrusted erasure is work to do again. */
+  /**
+   * Puts the distrusted erasures back in the work queue once that is safe. Returns false while some
+   * must still wait.
+   */
   private boolean retake() {
     if ((!distrusted.isEmpty() || RepairMark.in(progress) < repairedAtMs)
         && uncommittedWithdrawals == 0
@@ -233,8 +254,9 @@ final class Saga {
   }
 
   /**
-   * Lets an external store serve without these sweeps, since its fence hides their rows. The
-   * authority must hold none of them confirmed. A built-in store can be reseeded instead.
+   * Lets an external store leave quarantine without these sweeps, since its own fence hides their
+   * rows. Their confirmations must have been withdrawn first. It does nothing for a built-in store,
+   * which can be reseeded instead.
    */
   void excuse(Positions positions) {
     quarantine = quarantine.minus(excusable().intersect(positions));
@@ -255,7 +277,7 @@ final class Saga {
     return quarantine;
   }
 
-  /** All that is confirmed, or could be by a pass that is under way. */
+  /** Every position that is confirmed, or that a pass under way could confirm. */
   Positions everTaken() {
     return taken.plus(RepairMark.without(progress)).plus(receipts.confirmed());
   }
@@ -342,7 +364,10 @@ final class Saga {
     return Math.max(RIDE_ALONG_NANOS, identity.store().shards() * RIDE_ALONG_NANOS_PER_SHARD);
   }
 
-  /** While paused, that is only what the quarantine waits for. */
+  /**
+   * The positions that no lane has taken yet. While sweeps are paused, only those that the
+   * quarantine waits for.
+   */
   private Positions todo() {
     Positions todo = Positions.range(1, fences.position()).minus(taken);
     return tools.budget().paused() ? todo.intersect(quarantine) : todo;
@@ -359,7 +384,10 @@ final class Saga {
     return sweep != null && sweep.dueAt - loop.nanos() <= 0;
   }
 
-  /** Every row of a store that began empty has passed these fences, so none needs a sweep. */
+  /**
+   * Confirms without a sweep the fences that the node held before it admitted anything. The store
+   * began empty, so each of its rows was judged by those fences.
+   */
   private void takeWhatNoRowPredates() {
     long through = Math.min(fences.position(), tools.drain().leastPosition());
     take(backlog, todo().intersect(Positions.range(1, through)), Positions.NONE);
@@ -382,15 +410,19 @@ final class Saga {
         });
   }
 
-  /** The copy is synced first, so that a tombstone that was acted on outlasts the authority. */
+  /**
+   * Finds this node's erasures among the positions. It syncs the node's fence log first, so that a
+   * tombstone that was acted on survives even the loss of the authority.
+   */
   private List<Sweep> ownErasures(Positions positions) {
     fences.sync();
     return Sweep.owedBy(identity, fences, positions);
   }
 
   /**
-   * The positions with nothing to do join the progress together with the sweeps between them. Alone
-   * they would be thousands of ranges, each a record on the authority.
+   * Runs a pass on a lane. The positions that need no sweep join the progress only when the pass
+   * ends, with the sweeps that lie between them. Alone they would make thousands of ranges, each a
+   * record on the authority.
    */
   private void run(Lane lane, List<Sweep> sweeps, Positions nothingToDo) {
     lane.busy = true;
@@ -439,8 +471,8 @@ final class Saga {
               receipts.verified(swept.plus(riders).minus(held).minus(distrusted));
               found.report(
                   () -> {
-                    // Not sooner, since the restore may have brought back kept rows that the
-                    // authority must hear of.
+                    // The quarantine ends only after the report, since the restore may have brought
+                    // back kept rows that the authority must hear of.
                     quarantine = quarantine.minus(swept);
                     receipts.flush();
                     then.run();
@@ -491,8 +523,9 @@ final class Saga {
   }
 
   /**
-   * Makes them partial again, like any erasure that is still to be swept, whose rows the fence
-   * hides. They rest until that is committed, or a confirmation could overtake it.
+   * Withdraws the confirmations of stuck erasures, which become partial again. The fence still
+   * hides their rows. They are not retried until the withdrawal is committed, or a new confirmation
+   * could overtake it.
    */
   private void withdraw(List<Sweep> stuck) {
     Positions positions = Sweep.positionsOf(stuck);

@@ -75,7 +75,10 @@ final class Spool implements AutoCloseable {
     next = afterNext;
   }
 
-  /** Sets damaged bytes aside. The report's id comes from them, so a restart adds no second one. */
+  /**
+   * Saves damaged bytes in a file, and gives an event that reports them. The event's id is a hash
+   * of the bytes, so a restart does not report them twice.
+   */
   RefusalBatch reportOf(byte[] damaged) {
     String id =
         Hashing.farmHashFingerprint64()

@@ -20,7 +20,10 @@ public final class SpoolShipper {
   private boolean shipping;
   private CompletableFuture<Void> emptied = new CompletableFuture<>();
 
-  /** The spool is used on the worker's far loop, and the link and the calls on its home loop. */
+  /**
+   * The spool is used on the worker's {@code away} loop, and the link and the calls on its {@code
+   * home} loop.
+   */
   SpoolShipper(Spool spool, Worker spooler, AuthorityLink link, AuthorityCalls calls) {
     this.spool = spool;
     this.spooler = spooler;

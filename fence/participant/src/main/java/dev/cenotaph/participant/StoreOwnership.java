@@ -47,8 +47,8 @@ final class StoreOwnership {
   }
 
   /**
-   * Runs {@code then} if no later process has taken the store. One that has been shut out must not
-   * depose its successor at the authority, or neither could work.
+   * Runs {@code then} if no later process has taken over the store. A process that has been shut
+   * out of the store must not replace its successor at the authority, or neither could work.
    */
   void ifStillHeld(Runnable then) {
     if (engine instanceof RemoteEngine) {

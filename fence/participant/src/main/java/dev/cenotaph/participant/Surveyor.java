@@ -33,7 +33,10 @@ final class Surveyor {
     return inspector;
   }
 
-  /** Counts the rows that should be gone, which kept rows are not. */
+  /**
+   * A verifier that counts only the rows that should be gone, and leaves out those that the store
+   * keeps.
+   */
   Verifier verifier() {
     Inspector capable = inspector;
     return capable == null
@@ -41,7 +44,10 @@ final class Surveyor {
         : targets -> capable.inspect(targets).stream().mapToLong(Finding::getRows).toArray();
   }
 
-  /** How the store stands. A fault that other work met is given once, even if it has passed. */
+  /**
+   * Surveys the store. A fault that other work ran into is returned once, even if it has since
+   * gone.
+   */
   Survey poll() throws IOException {
     Survey met = unreported.getAndSet(null);
     Survey survey = met != null ? met : requireNonNull(inspector).survey();
@@ -49,7 +55,10 @@ final class Surveyor {
     return survey;
   }
 
-  /** A fresh survey with no fault. A failed batch is retried in halves, so known ones fail fast. */
+  /**
+   * Gives a fresh survey, or throws if the store has a fault. A known fault throws without a
+   * survey, because a failed batch is retried in halves and would otherwise cause many.
+   */
   Survey requireSound() throws IOException {
     requireNoKnownFault();
     if (inspector == null) {

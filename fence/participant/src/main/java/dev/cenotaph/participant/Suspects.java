@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The scanned rows that should not exist, and how many of them tell against each erasure. */
+/**
+ * The scanned rows that should not exist, and how many of them each erasure should have removed.
+ */
 record Suspects(List<RowScan.Row> rows, SortedMap<Long, Long> byErasure) {
   /**
-   * A row tells against every erasure that should have removed it.
+   * Picks the suspects out of some scanned rows. A row counts for every erasure that should have
+   * removed it.
    *
    * @param confirmed as it was before the rows were read: a row of any other erasure may simply
    *     have been waiting for its sweep

@@ -19,10 +19,16 @@ final class Sweep {
 
   long rowsLeft = -1;
 
-  /** The erasure stands confirmed, so these rows were kept until now and add to its count. */
+  /**
+   * Whether the erasure is already confirmed. If so, this sweep removes rows that were kept until
+   * now, and adds them to its count.
+   */
   boolean again;
 
-  /** What is left is counted once, and none of it is swept meanwhile. */
+  /**
+   * Whether the remaining rows have been sent for counting, which happens once, and whether that
+   * count is under way. Nothing is swept during it.
+   */
   boolean countAsked;
 
   boolean counting;
@@ -32,7 +38,10 @@ final class Sweep {
 
   @Nullable String error;
 
-  /** By the store's clock, just before the sweep. 0 unless the store has an {@link Inspector}. */
+  /**
+   * The time on the store's clock just before the sweep, or 0 if the store has no {@link
+   * Inspector}.
+   */
   long sweptAtMs;
 
   /** Passes that have failed in a row, and when the next is due. */
@@ -67,7 +76,10 @@ final class Sweep {
     return Positions.of(sweeps.stream().mapToLong(sweep -> sweep.position).toArray());
   }
 
-  /** By the fences held at this moment, on any thread. It seldom needs to read the disk. */
+  /**
+   * The highest generation to remove, according to the fences held now. Any thread may call, and it
+   * seldom reads the disk.
+   */
   long deadThrough() {
     return fences.surelyStands(subject, position)
         ? Long.MAX_VALUE

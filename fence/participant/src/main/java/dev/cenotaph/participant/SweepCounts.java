@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the count of rows that each erasure removes, and knows from which position no count can
- * have been lost. Gate loop only.
+ * Counts the rows that each erasure removes, and tracks the position from which those counts are
+ * known to be complete. Gate loop only.
  *
  * <p>A subject that outlasts its first chunk has the rest of its rows counted and reported at once.
  * The total then survives a crash on any engine, even one that finishes the sweep by itself when it
@@ -20,7 +20,10 @@ import org.slf4j.LoggerFactory;
 final class SweepCounts {
   private static final Logger LOG = LoggerFactory.getLogger(SweepCounts.class);
 
-  /** How long sweeps wait for the store's replay, which decides whether their counts are whole. */
+  /**
+   * How long sweeps wait for the store to finish replaying its log. Only then is it known whether
+   * their counts are complete.
+   */
   private static final long OPENING_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Verifier verifier;
@@ -39,7 +42,10 @@ final class SweepCounts {
     this.counter = counter;
   }
 
-  /** A process that crashed may have removed rows for any erasure up to the log's end. */
+  /**
+   * Decides which counts survive a restart. After a crash none does, since the last process may
+   * have removed rows for any erasure without reporting them.
+   */
   void resume(StartReply record) {
     CleanStop stop = record.getCustody().getCleanStop();
     firstIncarnation = record.getIncarnation() == 1;
@@ -61,7 +67,10 @@ final class SweepCounts {
     return !opened && counter.home().nanos() - awaitsOpeningUntil < 0;
   }
 
-  /** A logged row that a restart does not replay is gone, and no sweep will count it. */
+  /**
+   * Notes that the replay at a start dropped erased rows. No sweep will count those, so the counts
+   * up to here are incomplete.
+   */
   void replayRefused(long fencePosition) {
     if (!opened) {
       lostThrough(fencePosition);
@@ -81,7 +90,7 @@ final class SweepCounts {
     unreported++;
   }
 
-  /** A call that failed may have removed rows all the same. */
+  /** Gives up on these counts, since a call that failed may still have removed rows. */
   void failed(List<Sweep> part) {
     unreported--;
     part.stream().filter(sweep -> sweep.rowsLeft < 0).forEach(s -> lostThrough(s.position));
@@ -135,7 +144,10 @@ final class SweepCounts {
         });
   }
 
-  /** An inspector's raw count includes the rows that the store keeps. */
+  /**
+   * Counts the rows to remove. An inspector's plain count would include the rows that the store
+   * keeps.
+   */
   private long[] rowsToRemove(List<Target> targets) throws IOException {
     return verifier instanceof Inspector inspector
         ? inspector.inspect(targets).stream().mapToLong(Finding::getRows).toArray()

@@ -96,7 +96,8 @@ final class SweepPass {
     tools.counts.sweeping();
     tools.engineWorker.call(
         () -> {
-          // A sweep could cut the only link to an unclassified table's rows, or feed a copy.
+          // No sweep runs during a fault. It could delete the only rows that link an unclassified
+          // table to the subject, or feed a copy of the data.
           long atMs = tools.surveyor.requireSound().getNowMs();
           long began = loop.nanos();
           long[] removed = checked(tools.engine.sweep(targets(part), limit), part);

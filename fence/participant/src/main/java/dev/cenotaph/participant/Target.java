@@ -8,7 +8,7 @@ import dev.cenotaph.protocol.v1.Fence;
  * {@code throughGeneration}. That is {@link Long#MAX_VALUE} while the subject is tombstoned.
  */
 public record Target(String subject, long throughGeneration) {
-  /** The rows of the erasure at a position, without those of the subject's later erasures. */
+  /** The rows of the erasure at a position. */
   static Target of(FenceLog fences, long position) {
     Fence tombstone = fences.get(position);
     boolean stands = fences.generation(tombstone.getSubject()) == tombstone.getGeneration();

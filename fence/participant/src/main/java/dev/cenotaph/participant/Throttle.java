@@ -3,7 +3,7 @@ package dev.cenotaph.participant;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 
-/** Paces background work. {@link DutyCycle} is the usual one. */
+/** Paces background work, such as a purge. The node gives one to each {@link Purger}. */
 public interface Throttle {
   Throttle NONE = () -> {};
 

@@ -58,8 +58,8 @@ final class Wiring {
     SweepBudget budget = new SweepBudget(loop, identity.store().shards());
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
-    BarrierPacer rhythm = new BarrierPacer(loop, settings.barrierInterval());
-    barrier = new Barrier(loop, link, fences, rhythm, lease, node);
+    BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
+    barrier = new Barrier(loop, link, fences, pacer, lease, node);
     relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
@@ -74,7 +74,7 @@ final class Wiring {
         new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));
     Admission admission =
         new Admission(loop, new Judge(fences), drain, budget, audit, counts, env.metrics());
-    gate = new FencedGate(loop, settings, admission, rhythm, node);
+    gate = new FencedGate(loop, settings, admission, pacer, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
     ownership = new StoreOwnership(storage.engine(), engineWorker);
     follower = new FenceFollower(loop, link, fences, identity.node(), contact::heard);

@@ -12,9 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers how far the authority's history has gone, and shows that to every member. An authority
- * on old disks learns from it what the fence log cannot tell, such as that a legal hold is missing.
- * It shares nothing with the barrier, so a write never waits for it. Gate loop only.
+ * Keeps a mark of how far the authority's history has gone, and shows it to every member. An
+ * authority that was started on old disks learns from the mark that it has lost something, even if
+ * that is not in the fence log, such as a legal hold. This is separate from the barrier, so a write
+ * never waits for it. Gate loop only.
  */
 final class Witness {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
@@ -76,7 +77,7 @@ final class Witness {
   }
 
   private void judged(Mark shown, AttestReply reply) {
-    // An answer about an older mark says nothing of the history that the saved one belongs to.
+    // Only an answer about the saved mark counts, since an older mark may be from another history.
     if (saving || !shown.equals(saved)) {
       return;
     }
@@ -86,7 +87,7 @@ final class Witness {
     }
   }
 
-  /** The one open call on a member. */
+  /** Keeps one call open to a member at all times. */
   private final class Member {
     private final int number;
     private long challenge;
