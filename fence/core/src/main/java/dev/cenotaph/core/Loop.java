@@ -13,6 +13,13 @@ import java.util.concurrent.Executor;
 public interface Loop extends Executor {
   void schedule(Duration delay, Runnable task);
 
+  /**
+   * Throws {@link IllegalStateException} unless the caller is running on this loop. State that has
+   * no lock because it belongs to one loop calls this once for each task or batch. It is always on,
+   * and costs one comparison. A test's loop that stands in for several need not check.
+   */
+  default void checkOnLoop() {}
+
   /** Monotonic time, for pacing and timeouts. */
   long nanos();
 

@@ -6,10 +6,18 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link Loop} on a daemon thread and the system's clocks. */
 public final class ThreadLoop implements Loop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+
   private final ScheduledExecutorService executor;
+
+  /** Set by the first task. It needs no barrier, since no other thread can find itself here. */
+  private @Nullable Thread thread;
 
   public ThreadLoop(String name) {
     this(newThread(name));
@@ -35,6 +43,22 @@ public final class ThreadLoop implements Loop, AutoCloseable {
       executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException closed) {
       // As in execute.
+    }
+  }
+
+  @Override
+  public void checkOnLoop() {
+    Thread owner = thread;
+    if (owner != Thread.currentThread()) {
+      var bug =
+          new IllegalStateException(
+              "Thread %s made a call that only %s may make"
+                  .formatted(
+                      Thread.currentThread().getName(),
+                      owner == null ? "a loop" : "the loop on " + owner.getName()));
+      // The caller may be a future's callback, which would swallow the exception.
+      LOG.error("A call was made on the wrong thread", bug);
+      throw bug;
     }
   }
 
@@ -72,7 +96,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return executor;
   }
 
-  private static void run(Runnable task) {
+  private void run(Runnable task) {
+    if (thread == null) {
+      thread = Thread.currentThread();
+    }
     try {
       task.run();
     } catch (RuntimeException | Error e) {

@@ -62,6 +62,7 @@ final class Admission {
 
   /** Judges a batch. The result completes when every write in it has settled. */
   <W extends Claim> CompletableFuture<?> write(Writes<W> batch) {
+    loop.checkOnLoop();
     List<W> passed = new ArrayList<>(batch.writes().size());
     List<CompletableFuture<?>> open = new ArrayList<>(1);
     for (W write : batch.writes()) {
@@ -83,6 +84,7 @@ final class Admission {
   }
 
   <W extends Claim> CompletableFuture<?> refuseUnverified(Writes<W> batch) {
+    loop.checkOnLoop();
     List<CompletableFuture<?>> open = new ArrayList<>();
     for (W write : batch.writes()) {
       open.add(refuse(batch, write, judge.unverified(write)));
@@ -102,6 +104,7 @@ final class Admission {
   /** Judges log records. A subject's refused records of one generation make one audit event. */
   <W extends Claim> CompletableFuture<?> replay(
       List<W> records, Function<List<W>, CompletionStage<?>> apply) {
+    loop.checkOnLoop();
     List<W> live = new ArrayList<>(records.size());
     Map<Writer, Refusal.Builder> refusals = new LinkedHashMap<>();
     for (W record : records) {

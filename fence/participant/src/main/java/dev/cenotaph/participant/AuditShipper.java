@@ -77,6 +77,7 @@ final class AuditShipper {
   }
 
   void flush() {
+    loop.checkOnLoop();
     while (inFlight < BATCHES_IN_FLIGHT && toShip.size() >= (resting ? WORTHWHILE_EVENTS : 1)) {
       rest(REST_PER_EVENT.multipliedBy(Math.min(toShip.size(), EVENTS_OF_LONGEST_REST)));
       new Shipment(take(toShip)).send();
@@ -88,6 +89,7 @@ final class AuditShipper {
 
   /** Spools events that the engine recorded itself, under their own boot id. */
   void adopt(RefusalBatch recorded, CompletableFuture<Boolean> saved) {
+    loop.checkOnLoop();
     spool.save(recorded, loop, () -> saved.complete(true), saved::completeExceptionally);
   }
 

@@ -74,6 +74,7 @@ final class Barrier {
   }
 
   void begin(Incarnation from) {
+    loop.checkOnLoop();
     incarnation = from;
     link.listen((reply, member) -> loop.execute(() -> receive(member, reply)));
     request();
@@ -81,6 +82,7 @@ final class Barrier {
 
   /** Resumes after {@link #end}, once the node has rejoined a recovered authority. */
   void rejoin(Incarnation from) {
+    loop.checkOnLoop();
     incarnation = from;
     eraRound = nextRound();
     quorum.forgetOwed();
@@ -88,6 +90,7 @@ final class Barrier {
   }
 
   void end() {
+    loop.checkOnLoop();
     incarnation = null;
   }
 
@@ -127,12 +130,14 @@ final class Barrier {
 
   /** As {@link #request}, but the round may wait until then for others to share it. */
   void requestAt(long nanos) {
+    loop.checkOnLoop();
     timer.want(nanos);
     sendIfDue();
   }
 
   /** Replaces lost messages, and looks for fences whose notice was lost. */
   void tick() {
+    loop.checkOnLoop();
     if (router.needsRoundToAll(passed < sent)) {
       requestOfAll();
     }
@@ -173,6 +178,7 @@ final class Barrier {
   }
 
   private void receive(int number, BarrierReply reply) {
+    loop.checkOnLoop();
     if (incarnation == null) {
       return;
     }

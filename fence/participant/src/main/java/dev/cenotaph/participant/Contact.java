@@ -27,6 +27,7 @@ final class Contact {
   }
 
   void update(long passedRound) {
+    loop.checkOnLoop();
     if (passedRound > passed) {
       passed = passedRound;
       passedAt = loop.nanos();
@@ -37,6 +38,7 @@ final class Contact {
 
   /** Notes that a majority of the authority has answered. */
   void heard() {
+    loop.checkOnLoop();
     heardAt = loop.nanos();
     heard = true;
   }

@@ -62,6 +62,7 @@ final class DivergenceWatch {
 
   /** Judges a leader-confirmed head that was asked for when the node held {@code held} fences. */
   void judge(long held, LogHead head) {
+    loop.checkOnLoop();
     diverged =
         head.getPosition() < held
             || (head.getPosition() <= fences.position()

@@ -46,6 +46,7 @@ final class Drain {
 
   /** Runs {@code then} once all work admitted without the fence at {@code position} has settled. */
   void after(long position, Runnable then) {
+    loop.checkOnLoop();
     if (mirror != null) {
       track(position - 1, mirror.at(position));
     }

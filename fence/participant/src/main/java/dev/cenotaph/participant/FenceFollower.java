@@ -52,6 +52,7 @@ final class FenceFollower {
   }
 
   private void poll() {
+    loop.checkOnLoop();
     if (!stopped) {
       loop.schedule(POLL, this::poll);
       for (int member = 0; member < link.members(); member++) {
@@ -75,6 +76,7 @@ final class FenceFollower {
   }
 
   private void receive(int member, BarrierReply reply) {
+    loop.checkOnLoop();
     if (stopped || reply.getRound() == 0 || reply.getStanding() == Standing.UNREGISTERED) {
       return;
     }

@@ -150,6 +150,7 @@ final class FencedGate implements Gate {
   }
 
   private void release(boolean onLease) {
+    loop.checkOnLoop();
     long passed = onLease ? Long.MAX_VALUE : node.barrier().passed();
     Condition condition = node.condition();
     while (condition == Condition.SERVING && !waiting.isEmpty() && waiting.peek().round <= passed) {
@@ -178,6 +179,7 @@ final class FencedGate implements Gate {
 
   /** Returns how many of the arrivals were batches of writes. */
   private int collect() {
+    loop.checkOnLoop();
     int writes = 0;
     for (Request request; (request = arrivals.poll()) != null; ) {
       request.round = node.barrier().nextRound();

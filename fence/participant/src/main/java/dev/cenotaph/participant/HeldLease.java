@@ -79,6 +79,7 @@ final class HeldLease {
 
   /** Adds this node's claim to a round that is about to be sent. */
   void sending(BarrierRequest.Builder request) {
+    loop.checkOnLoop();
     if (passed == sent) {
       waitingSince = loop.nanos();
     }
@@ -94,6 +95,7 @@ final class HeldLease {
   }
 
   void passed(long round) {
+    loop.checkOnLoop();
     if (passed == 0) {
       earlierLeasesEndAt = loop.nanos() + earlierLeaseNanos;
     }

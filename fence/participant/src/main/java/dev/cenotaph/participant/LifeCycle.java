@@ -100,6 +100,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   void takeOver() {
+    parts.loop.checkOnLoop();
     parts.follower.stop();
     parts.contact.reset();
     // The progress is read afterwards, when no earlier incarnation can add to it.
@@ -296,6 +297,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   private void advance() {
+    parts.loop.checkOnLoop();
     parts.contact.update(parts.barrier.passed());
     Condition now = assess();
     if (now != condition) {

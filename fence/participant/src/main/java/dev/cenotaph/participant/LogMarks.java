@@ -55,6 +55,7 @@ public final class LogMarks {
   }
 
   private void send(LogMark mark, Runnable then) {
+    loop.checkOnLoop();
     newest = mark;
     requireNonNull(receipts).observe(Observation.newBuilder().setLogReached(mark), then);
   }

@@ -47,6 +47,7 @@ final class Maintenance {
    * #withdrawn} gave before the node rejoined.
    */
   void rejoin(NodeCustody record, Positions withdrawn) {
+    context.loop().checkOnLoop();
     context.lapses().adopt(record);
     context.lapses().reportAgain(withdrawn);
     faults.rejoin(record);
@@ -74,6 +75,7 @@ final class Maintenance {
    * Call it only while the node serves. Before that, rows of confirmed erasures are to be expected.
    */
   void tick(Directives directives) {
+    context.loop().checkOnLoop();
     if (restoring) {
       restoring = false;
       context.receipts().observe(Observation.newBuilder().setQuarantinePassed(true), () -> {});

@@ -65,12 +65,14 @@ public final class Mirror {
   }
 
   CompletableFuture<Long> at(long position) {
+    loop.checkOnLoop();
     return position <= installed
         ? CompletableFuture.completedFuture(position)
         : waiting.computeIfAbsent(position, first -> new CompletableFuture<>());
   }
 
   void advance(Condition now) {
+    loop.checkOnLoop();
     condition = now;
     if (busy) {
       return;

@@ -108,6 +108,7 @@ final class Receipts {
 
   /** Adds positions that the node's durable progress covers. */
   void verified(Positions positions) {
+    loop.checkOnLoop();
     verified = verified.plus(positions);
     verifiedAtMs = loop.epochMillis();
   }
@@ -123,17 +124,20 @@ final class Receipts {
 
   /** Makes sure that no confirmation made before a find reaches the authority after it. */
   void withdraw(Positions positions) {
+    loop.checkOnLoop();
     verified = verified.minus(positions);
   }
 
   /** Sends an observation in order with the receipts, and runs {@code then} at its commit. */
   void observe(Observation.Builder observation, Runnable then) {
+    loop.checkOnLoop();
     observations.add(observation.setAtMs(loop.epochMillis()).build());
     observers.add(then);
     flush();
   }
 
   void flush() {
+    loop.checkOnLoop();
     if (inFlight || (verified.isEmpty() && reports.isEmpty() && observations.isEmpty())) {
       return;
     }

@@ -186,6 +186,7 @@ final class Saga {
    * undone the sweep of one, it is still swept before the node serves.
    */
   void hold(Positions positions) {
+    loop.checkOnLoop();
     held = held.plus(positions);
     quarantine = quarantine.plus(positions.minus(progress));
     taken = taken.plus(positions.minus(quarantine));
@@ -193,6 +194,7 @@ final class Saga {
 
   /** Sweeps, verifies and confirms again erasures whose confirmation was withdrawn. */
   void redo(Positions positions) {
+    loop.checkOnLoop();
     held = held.minus(positions);
     taken = taken.minus(positions);
     ownThrough = fences.position();
@@ -209,6 +211,7 @@ final class Saga {
    * again after that, when the lanes are idle.
    */
   Runnable distrust(Positions positions) {
+    loop.checkOnLoop();
     if (positions.isEmpty()) {
       return () -> {};
     }
@@ -308,6 +311,7 @@ final class Saga {
 
   /** Gives each idle lane whatever is due. */
   void advance(Directives directives) {
+    loop.checkOnLoop();
     if (tools.budget().obey(directives, quarantined())) {
       hurry();
     }
@@ -348,6 +352,7 @@ final class Saga {
    * incarnation can go on from them.
    */
   void stop(Runnable then) {
+    loop.checkOnLoop();
     tools.budget().halt();
     if (!tools.counts().allReported() || !receipts.fitsOneReceipt()) {
       receipts.flush();
@@ -447,6 +452,7 @@ final class Saga {
   }
 
   private void settle(List<Sweep> sweeps, Inspections.Result found, Runnable then) {
+    loop.checkOnLoop();
     retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
     List<Sweep> verified = sweeps.stream().filter(Sweep::verifiable).toList();
     if (verified.isEmpty()) {

@@ -38,12 +38,13 @@ public final class SpoolShipper {
   /** One of the callbacks follows, on the caller's loop. */
   void save(RefusalBatch batch, Loop caller, Runnable saved, Consumer<Exception> failed) {
     new Worker(spooler.away(), caller)
-        .run(
+        .callFromAnyThread(
             () -> {
               spool.add(batch);
               ship();
+              return true;
             },
-            saved,
+            ignored -> saved.run(),
             failed);
   }
 
@@ -54,6 +55,7 @@ public final class SpoolShipper {
 
   /** Completes when the spool is next empty. Only on the worker's home loop. */
   CompletableFuture<Void> emptied() {
+    spooler.home().checkOnLoop();
     return spool.bytes() == 0 ? CompletableFuture.completedFuture(null) : emptied;
   }
 

@@ -53,6 +53,7 @@ final class SweepBudget {
 
   /** Takes in the operator's settings. Returns whether they ask for a retry since the last call. */
   boolean obey(Directives now, boolean nowQuarantined) {
+    loop.checkOnLoop();
     boolean retry = now.getRetries() != directives.getRetries();
     if (now.getRowsPerS() != directives.getRowsPerS()) {
       freeAtNanos = loop.nanos();

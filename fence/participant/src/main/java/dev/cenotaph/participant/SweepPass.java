@@ -76,6 +76,7 @@ final class SweepPass {
   }
 
   private void sweepNext() {
+    loop.checkOnLoop();
     if (parts.isEmpty()) {
       makeDurable();
       return;
@@ -146,6 +147,7 @@ final class SweepPass {
   }
 
   private void verifyNext() {
+    loop.checkOnLoop();
     List<Sweep> part = parts.poll();
     if (part == null) {
       finished.run();

@@ -69,6 +69,7 @@ final class Witness {
   }
 
   private void hold(Mark mark) {
+    loop.checkOnLoop();
     saved = mark;
     saving = false;
     List<Member> waiting = List.copyOf(deferred);
@@ -77,6 +78,7 @@ final class Witness {
   }
 
   private void judged(Mark shown, AttestReply reply) {
+    loop.checkOnLoop();
     // Only an answer about the saved mark counts, since an older mark may be from another history.
     if (saving || !shown.equals(saved)) {
       return;

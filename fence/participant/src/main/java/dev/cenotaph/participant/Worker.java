@@ -5,9 +5,17 @@ import dev.cenotaph.core.Loop;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Runs blocking calls on the loop {@code away}, and brings each result back to {@code home}. */
+/**
+ * Runs blocking calls on the loop {@code away}, and brings each result back to {@code home}. The
+ * caller must be on {@code home}, which is checked.
+ */
 record Worker(Loop away, Loop home) {
   <T> void call(Io.Call<T> call, Consumer<T> succeeded, Consumer<Exception> failed) {
+    home.checkOnLoop();
+    callFromAnyThread(call, succeeded, failed);
+  }
+
+  <T> void callFromAnyThread(Io.Call<T> call, Consumer<T> succeeded, Consumer<Exception> failed) {
     away.execute(
         () -> {
           try {

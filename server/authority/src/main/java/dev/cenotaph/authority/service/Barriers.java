@@ -29,6 +29,7 @@ public final class Barriers {
 
   private record Listener(String node, Consumer<BarrierReply> notices) {}
 
+  private final Loop loop;
   private final Replica replica;
   private final Leases leases;
   private final Runnable reported;
@@ -37,6 +38,7 @@ public final class Barriers {
 
   /** {@code reported} is run on the loop when a report may free an acknowledgement. */
   Barriers(Loop loop, Replica replica, Leases leases, Runnable reported) {
+    this.loop = loop;
     this.leases = leases;
     this.reported = Replica.coalesced(loop, reported);
     this.replica = replica;
@@ -72,6 +74,7 @@ public final class Barriers {
 
   /** Only for the loop. */
   void announce() {
+    loop.checkOnLoop();
     long position = replica.read(View::position).orElse(0L);
     if (position > announced) {
       Predicate<String> concerned = replica.read(this::concerned).orElse(node -> true);

@@ -62,6 +62,7 @@ final class Majority {
 
   /** Takes in this node's own progress. Only for the loop. */
   void refresh() {
+    loop.checkOnLoop();
     replica.read(view -> view).ifPresent(view -> leases.vouch(view).ifPresent(here::advance));
     if (leases.holdingBack() && !awaitingLeases) {
       awaitingLeases = true;

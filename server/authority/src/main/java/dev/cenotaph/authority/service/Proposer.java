@@ -80,6 +80,7 @@ final class Proposer {
   }
 
   private void send() {
+    loop.checkOnLoop();
     others.dropStale();
     erasures.dropStale();
     if (inFlight == COMMANDS_IN_FLIGHT) {

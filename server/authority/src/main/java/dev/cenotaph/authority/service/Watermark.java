@@ -7,7 +7,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A revision that only rises, and those who wait for it. Only for its loop, but for reading. */
+/**
+ * A revision that only rises, and those who wait for it. Any thread may read the value, and only
+ * its loop may do more.
+ */
 final class Watermark {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -28,6 +31,7 @@ final class Watermark {
 
   /** Gives the value once it has reached the revision. All who wait for one share a deadline. */
   CompletableFuture<Long> await(long revision) {
+    loop.checkOnLoop();
     if (revision <= value) {
       return CompletableFuture.completedFuture(value);
     }
@@ -44,6 +48,7 @@ final class Watermark {
   }
 
   void advance(long revision) {
+    loop.checkOnLoop();
     value = Math.max(value, revision);
     while (!awaited.isEmpty() && awaited.firstKey() <= value) {
       awaited.pollFirstEntry().getValue().complete(value);

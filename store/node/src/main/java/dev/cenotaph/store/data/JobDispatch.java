@@ -70,6 +70,7 @@ final class JobDispatch {
 
   /** Says that there may be new jobs. */
   void offer() {
+    loop.checkOnLoop();
     if (offering) {
       offerAgain = true;
     } else if (!waiting.isEmpty()) {
@@ -80,6 +81,7 @@ final class JobDispatch {
   }
 
   private boolean serveWaiting(ReadFilter filter) {
+    loop.checkOnLoop();
     offerAgain = false;
     while (!waiting.isEmpty() && serve(waiting.element(), filter)) {
       waiting.remove();
@@ -112,6 +114,7 @@ final class JobDispatch {
   }
 
   private boolean hold(Taker taker) {
+    loop.checkOnLoop();
     if (waiting.size() >= MAX_WAITING) {
       throw new GateClosedException(
           GateClosedException.Kind.OVERLOADED, "Too many takers are waiting for jobs");

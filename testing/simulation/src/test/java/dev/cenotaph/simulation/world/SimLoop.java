@@ -14,6 +14,7 @@ public final class SimLoop implements Loop {
   private final String name;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private boolean stepping;
+  private boolean inTask;
   private boolean stalls = true;
   private long pausedUntil;
 
@@ -51,6 +52,16 @@ public final class SimLoop implements Loop {
   /** Runs a task now and then at a fixed delay, for as long as the process lives. */
   public void every(Duration delay, Runnable task) {
     execute(() -> repeat(delay, task));
+  }
+
+  /** Every loop shares one real thread here, so what counts is whose task is running. */
+  @Override
+  public void checkOnLoop() {
+    if (!inTask) {
+      var bug = new IllegalStateException("Only " + name + " may make this call");
+      world.fail(Promise.NO_CRASH, bug.getMessage(), bug);
+      throw bug;
+    }
   }
 
   @Override
@@ -99,6 +110,7 @@ public final class SimLoop implements Loop {
       world.at(pausedUntil, this::step);
       return;
     }
+    inTask = true;
     try {
       tasks.remove().run();
     } catch (SimDisk.PowerCut cut) {
@@ -107,6 +119,7 @@ public final class SimLoop implements Loop {
     } catch (RuntimeException e) {
       world.fail(Promise.NO_CRASH, name + " threw " + e, e);
     }
+    inTask = false;
     stepping = false;
     if (!tasks.isEmpty()) {
       stepSoon();
