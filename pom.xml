@@ -17,6 +17,7 @@
     <module>api/protocol</module>
     <module>api/client</module>
     <module>api/proof</module>
+    <module>api/store</module>
     <module>api/contract</module>
     <module>fence/core</module>
     <module>fence/participant</module>

@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-store-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -48,7 +48,7 @@ public final class DutyCycle implements Throttle {
   }
 
   /** Each rest is multiplied by the next of the {@code stretches}. */
-  DutyCycle(LongSupplier nanos, DoubleSupplier share, DoubleSupplier stretches) {
+  public DutyCycle(LongSupplier nanos, DoubleSupplier share, DoubleSupplier stretches) {
     this.stretches = stretches;
     this.nanos = nanos;
     stintStartNanos = nanos.getAsLong();
@@ -60,7 +60,7 @@ public final class DutyCycle implements Throttle {
    *
    * @param urgency gentle up to 0, and with no rests from 1
    */
-  static double shareAt(double urgency) {
+  public static double shareAt(double urgency) {
     return Math.pow(GENTLE, 1 - Doubles.constrainToRange(urgency, 0, 1));
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.audit.SpoolShipper;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;

@@ -4,6 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Participant.Status;
+import dev.cenotaph.participant.barrier.Barrier;
+import dev.cenotaph.participant.barrier.HeldLease;
+import dev.cenotaph.participant.gate.FencedGate;
+import dev.cenotaph.participant.maintenance.Lapses;
+import dev.cenotaph.participant.maintenance.Maintenance;
+import dev.cenotaph.participant.maintenance.MaintenanceContext;
+import dev.cenotaph.participant.saga.Receipts;
+import dev.cenotaph.participant.saga.Reminders;
+import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Standing;

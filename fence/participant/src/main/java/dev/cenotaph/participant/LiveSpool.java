@@ -2,6 +2,11 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.participant.audit.Spool;
+import dev.cenotaph.participant.audit.SpoolShipper;
+import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.NodeAction;

@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;

@@ -2,6 +2,8 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.barrier.HeldLease;
+import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.time.Duration;

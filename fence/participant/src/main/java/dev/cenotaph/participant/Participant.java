@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.FenceCopyReply;

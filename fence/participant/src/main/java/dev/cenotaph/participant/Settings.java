@@ -6,8 +6,7 @@ import java.time.Duration;
  * A participant's limits. None affects safety.
  *
  * @param deadline how long a request waits for a barrier before it is refused as unverified
- * @param barrierInterval the least mean time between two barriers while several requests share
- *     each; see {@link BarrierPacer}
+ * @param barrierInterval the least mean time between two barriers while several requests share each
  * @param memoryBytes what unsettled requests may hold; beyond it new ones are turned away
  * @param spoolBytes the size of the audit spool at which writes are turned away
  */

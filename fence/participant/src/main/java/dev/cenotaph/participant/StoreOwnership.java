@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.participant.calls.Worker;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

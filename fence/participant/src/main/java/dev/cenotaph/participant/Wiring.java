@@ -2,6 +2,27 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.audit.AuditShipper;
+import dev.cenotaph.participant.audit.Spool;
+import dev.cenotaph.participant.audit.SpoolShipper;
+import dev.cenotaph.participant.barrier.Barrier;
+import dev.cenotaph.participant.barrier.BarrierPacer;
+import dev.cenotaph.participant.barrier.Contact;
+import dev.cenotaph.participant.barrier.DivergenceWatch;
+import dev.cenotaph.participant.barrier.FenceFollower;
+import dev.cenotaph.participant.barrier.HeldLease;
+import dev.cenotaph.participant.barrier.Relay;
+import dev.cenotaph.participant.barrier.Witness;
+import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.gate.Admission;
+import dev.cenotaph.participant.gate.Drain;
+import dev.cenotaph.participant.gate.FencedGate;
+import dev.cenotaph.participant.gate.Judge;
+import dev.cenotaph.participant.saga.Surveyor;
+import dev.cenotaph.participant.saga.SweepBudget;
+import dev.cenotaph.participant.saga.SweepCounts;
+import dev.cenotaph.participant.saga.SweepPass;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +85,7 @@ final class Wiring {
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
       mirror = new Mirror(mirrored, installer, fences, lease, barrier::request);
-      drain.include(mirror);
+      drain.include(mirror::at);
     } else {
       mirror = null;
     }

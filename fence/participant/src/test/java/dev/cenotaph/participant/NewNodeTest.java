@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
 import java.util.Arrays;

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathConstants;
 import javax.xml.xpath.XPathFactory;
@@ -24,6 +25,11 @@ class ModuleBoundariesTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.cenotaph");
+
+  private static final String[] PARTICIPANT_INTERNALS =
+      Stream.of("gate", "barrier", "audit", "saga", "maintenance", "calls")
+          .map(name -> "dev.cenotaph.participant." + name)
+          .toArray(String[]::new);
 
   @Test
   void anAppGetsOnlyTheClientAndTheProtocol() throws Exception {
@@ -38,7 +44,25 @@ class ModuleBoundariesTest {
     assertThat(broughtInBy("participant"))
         .noneMatch(ModuleBoundariesTest::isServerLibrary)
         .filteredOn(name -> name.startsWith("cenotaph-"))
-        .containsExactly("cenotaph-core", "cenotaph-protocol");
+        .containsExactly("cenotaph-core", "cenotaph-protocol", "cenotaph-store-api");
+  }
+
+  @Test
+  void whatAStoreImplementsNeedsOnlyTheCore() throws Exception {
+    assertThat(broughtInBy("store-api"))
+        .filteredOn(name -> !name.equals("cenotaph-core"))
+        .containsExactlyElementsOf(broughtInBy("core"));
+  }
+
+  @Test
+  void theParticipantsInternalsAreUsedByNoOtherModule() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.cenotaph.participant..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(PARTICIPANT_INTERNALS)
+        .check(PRODUCT);
   }
 
   @Test
@@ -63,6 +87,8 @@ class ModuleBoundariesTest {
     noClasses()
         .that()
         .resideInAnyPackage("dev.cenotaph.participant", "dev.cenotaph.authority.service")
+        .or()
+        .resideInAnyPackage(PARTICIPANT_INTERNALS)
         .and()
         .haveNameNotMatching(".*\\.(LiveParticipant|GrpcAuthorityLink)(\\$.*)?")
         .should()

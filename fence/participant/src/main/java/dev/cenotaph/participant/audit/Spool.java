@@ -1,0 +1,120 @@
+package dev.cenotaph.participant.audit;
+
+import com.google.common.hash.Hashing;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.RecordFile;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.v1.NodeAction;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Audit events that are durable here but not yet in the audit log: refusals, and operators'
+ * actions. One thread uses it. A restart ships them all again, and the audit log keeps each once.
+ *
+ * <p>Damage costs only the batches that it touches. An event that reports the gap is shipped in
+ * their place, and the damaged bytes are kept in a file beside the spool.
+ */
+public final class Spool implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+
+  private final Disk disk;
+  private final Identity identity;
+  private final LongSupplier epochMillis;
+  private final RecordFile file;
+  private long next;
+  private long afterNext;
+
+  /** Where the durable records end. A failed append may leave bytes beyond. */
+  private volatile long end;
+
+  public Spool(Disk disk, Identity identity, LongSupplier epochMillis) {
+    this.disk = disk;
+    this.identity = identity;
+    this.epochMillis = epochMillis;
+    file = new RecordFile(disk.open("spool"), "audit spool", 1);
+    next = file.start();
+    end = file.end();
+  }
+
+  /** Any thread may ask. */
+  long bytes() {
+    return end - file.start();
+  }
+
+  /** Saves events as this node's. */
+  public void add(RefusalBatch events) {
+    RefusalBatch batch = fromThisNode(events.toBuilder());
+    if (file.end() != end) {
+      file.cutTo(end);
+    }
+    file.appendDurably(batch.toByteArray());
+    end = file.end();
+  }
+
+  /** The oldest batch not yet shipped. When there is none, the file is emptied. */
+  Optional<RefusalBatch> oldest() throws IOException {
+    RecordFile.Entry entry = file.next(next, end);
+    if (entry == null) {
+      next = file.start();
+      end = next;
+      file.clear();
+      return Optional.empty();
+    }
+    afterNext = entry.end();
+    return Optional.of(
+        entry.damaged() ? reportOf(entry.bytes()) : RefusalBatch.parseFrom(entry.bytes()));
+  }
+
+  /** Passes over the batch that {@link #oldest} gave last. */
+  void shipped() {
+    next = afterNext;
+  }
+
+  /**
+   * Saves damaged bytes in a file, and gives an event that reports them. The event's id is a hash
+   * of the bytes, so a restart does not report them twice.
+   */
+  public RefusalBatch reportOf(byte[] damaged) {
+    String id =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putLong(next)
+            .putBytes(damaged)
+            .hash()
+            .toString();
+    String copyName = "damaged-" + id;
+    LOG.error("{} bytes of spooled audit events are damaged; see {}", damaged.length, copyName);
+    NodeAction.Builder report =
+        NodeAction.newBuilder()
+            .setId(id)
+            .setKind(NodeAction.Kind.SPOOL_DAMAGED)
+            .setBy(identity.node())
+            .setAtMs(epochMillis.getAsLong())
+            .putDetails("damaged_bytes", Integer.toString(damaged.length));
+    try (Disk.File copy = disk.open(copyName)) {
+      copy.truncate(0);
+      copy.append(damaged);
+      copy.sync();
+      report.putDetails("kept_in", copyName);
+    } catch (UncheckedIOException e) {
+      // A full disk must not hold up the events behind the gap.
+      LOG.warn("Cannot keep the damaged bytes: {}", e.toString());
+    }
+    return fromThisNode(RefusalBatch.newBuilder().addActions(report));
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private RefusalBatch fromThisNode(RefusalBatch.Builder events) {
+    return events.setNode(identity.node()).setStore(identity.store().name()).build();
+  }
+}

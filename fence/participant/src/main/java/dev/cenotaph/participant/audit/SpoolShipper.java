@@ -1,0 +1,96 @@
+package dev.cenotaph.participant.audit;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Saves audit events in a {@link Spool}, and ships them from there. Any thread may call. */
+public final class SpoolShipper {
+  private static final Logger LOG = LoggerFactory.getLogger(SpoolShipper.class);
+  private static final Duration AFTER_READ_FAILURE = Duration.ofSeconds(1);
+
+  private final Spool spool;
+  private final Worker spooler;
+  private final AuthorityLink link;
+  private final AuthorityCalls calls;
+  private boolean shipping;
+  private CompletableFuture<Void> emptied = new CompletableFuture<>();
+
+  /**
+   * The spool is used on the worker's {@code away} loop, and the link and the calls on its {@code
+   * home} loop.
+   */
+  public SpoolShipper(Spool spool, Worker spooler, AuthorityLink link, AuthorityCalls calls) {
+    this.spool = spool;
+    this.spooler = spooler;
+    this.link = link;
+    this.calls = calls;
+  }
+
+  public long bytes() {
+    return spool.bytes();
+  }
+
+  /** One of the callbacks follows, on the caller's loop. */
+  public void save(RefusalBatch batch, Loop caller, Runnable saved, Consumer<Exception> failed) {
+    new Worker(spooler.away(), caller)
+        .callFromAnyThread(
+            () -> {
+              spool.add(batch);
+              ship();
+              return true;
+            },
+            ignored -> saved.run(),
+            failed);
+  }
+
+  /** Ships whatever the spool holds, one batch at a time. */
+  public void ship() {
+    spooler.home().execute(this::shipIfIdle);
+  }
+
+  /** Completes when the spool is next empty. Only on the worker's home loop. */
+  public CompletableFuture<Void> emptied() {
+    spooler.home().checkOnLoop();
+    return spool.bytes() == 0 ? CompletableFuture.completedFuture(null) : emptied;
+  }
+
+  private void shipIfIdle() {
+    if (!shipping && spool.bytes() > 0) {
+      shipping = true;
+      shipOldest();
+    }
+  }
+
+  private void shipOldest() {
+    spooler.call(
+        spool::oldest, oldest -> oldest.ifPresentOrElse(this::send, this::finish), this::failed);
+  }
+
+  private void send(RefusalBatch batch) {
+    calls.call(
+        member -> link.record(member, batch),
+        reply -> spooler.run(spool::shipped, this::shipOldest, this::failed));
+  }
+
+  private void finish() {
+    shipping = false;
+    if (spool.bytes() == 0) {
+      emptied.complete(null);
+      emptied = new CompletableFuture<>();
+    }
+    shipIfIdle();
+  }
+
+  private void failed(Exception error) {
+    LOG.error("Cannot ship the audit spool: {}", error.toString());
+    spooler.home().schedule(AFTER_READ_FAILURE, this::shipOldest);
+  }
+}

@@ -1,0 +1,268 @@
+package dev.cenotaph.participant.barrier;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
+ *
+ * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. A {@link
+ * Relay}'s answer stands for a majority's, and passes a round by itself. Nothing here depends on a
+ * clock for safety: time decides only when a round leaves ({@link BarrierTimer}) and who gets it
+ * ({@link BarrierRouter}).
+ */
+public final class Barrier {
+  /** What a barrier tells its owner. */
+  public interface Listener {
+    /** The round is about to be sent, so it serves whatever has arrived. Returns how many. */
+    int sending();
+
+    /** A round has passed, or fences have arrived, or both. */
+    void advanced();
+
+    /** These have just been appended to the node's copy. */
+    void fetched(List<Fence> fresh);
+
+    void superseded();
+
+    /** The authority has been recovered since this node last called Start. */
+    void recovered();
+  }
+
+  private final Loop loop;
+  private final AuthorityLink link;
+  private final FenceLog fences;
+  private final HeldLease lease;
+  private final Listener listener;
+  private final Quorum quorum;
+  private final BarrierTimer timer;
+  private final BarrierRouter router;
+  private @Nullable Incarnation incarnation;
+  private Directives directives = Directives.getDefaultInstance();
+  private long roster;
+  private long sent;
+  private long passed;
+
+  /** The first round since the authority was last recovered. Earlier answers are ignored. */
+  private long eraRound;
+
+  public Barrier(
+      Loop loop,
+      AuthorityLink link,
+      FenceLog fences,
+      BarrierPacer pacer,
+      HeldLease lease,
+      Listener listener) {
+    this.loop = loop;
+    this.link = link;
+    this.fences = fences;
+    this.lease = lease;
+    this.listener = listener;
+    quorum = new Quorum(fences, link.members());
+    timer = new BarrierTimer(loop, pacer, this::sendIfDue);
+    // A lease is valid only if the authority itself answered, so its holder cannot use a relay.
+    router = new BarrierRouter(loop, link, quorum, lease.lengthMs() == 0);
+  }
+
+  public void begin(Incarnation from) {
+    loop.checkOnLoop();
+    incarnation = from;
+    link.listen((reply, member) -> loop.execute(() -> receive(member, reply)));
+    request();
+  }
+
+  /** Resumes after {@link #end}, once the node has rejoined a recovered authority. */
+  public void rejoin(Incarnation from) {
+    loop.checkOnLoop();
+    incarnation = from;
+    eraRound = nextRound();
+    quorum.forgetOwed();
+    request();
+  }
+
+  public void end() {
+    loop.checkOnLoop();
+    incarnation = null;
+  }
+
+  /** The first round that can serve a request which has just arrived. */
+  public long nextRound() {
+    return sent + 1;
+  }
+
+  public long passed() {
+    return passed;
+  }
+
+  public Quorum quorum() {
+    return quorum;
+  }
+
+  /**
+   * The newest operator directives that any member has sent. An idle node hears of a change within
+   * a heartbeat.
+   */
+  public Directives directives() {
+    return directives;
+  }
+
+  /**
+   * The highest roster at which a member has called this incarnation current. The roster is a
+   * number that rises whenever any node is replaced or retired.
+   */
+  long roster() {
+    return roster;
+  }
+
+  /** Sends the next round as soon as the pacer allows. */
+  public void request() {
+    requestAt(loop.nanos());
+  }
+
+  /** As {@link #request}, but the round may wait until then for others to share it. */
+  public void requestAt(long nanos) {
+    loop.checkOnLoop();
+    timer.want(nanos);
+    sendIfDue();
+  }
+
+  /** Replaces lost messages, and looks for fences whose notice was lost. */
+  public void tick() {
+    loop.checkOnLoop();
+    if (router.needsRoundToAll(passed < sent)) {
+      requestOfAll();
+    }
+  }
+
+  private void requestOfAll() {
+    router.sendNextToAll();
+    request();
+  }
+
+  private void sendIfDue() {
+    boolean isHedge = !timer.wanted();
+    if (incarnation == null || (isHedge && !(passed < sent && router.canHedge(sent)))) {
+      return;
+    }
+    long dueAt = isHedge ? router.hedgeAt() : timer.dueAt();
+    if (dueAt - loop.nanos() <= 0) {
+      send(incarnation, isHedge);
+    } else {
+      timer.wakeAt(dueAt);
+    }
+  }
+
+  private void send(Incarnation from, boolean isHedge) {
+    timer.sending(listener.sending());
+    sent++;
+    BarrierRequest.Builder request =
+        BarrierRequest.newBuilder()
+            .setRound(sent)
+            .setFrom(from)
+            .setPosition(fences.position())
+            .setDirectivesVersion(directives.getVersion())
+            .setMaxFences(MemberRoute.FEW_FENCES);
+    lease.sending(request);
+    router.send(request.build(), isHedge);
+    // This sets the timer for the round's hedge.
+    sendIfDue();
+  }
+
+  private void receive(int number, BarrierReply reply) {
+    loop.checkOnLoop();
+    if (incarnation == null) {
+      return;
+    }
+    if (reply.getRound() == 0) {
+      // This answers no round. It is a notice that the member has new fences.
+      if (reply.getApplied() > fences.position()) {
+        requestOfAll();
+      }
+      return;
+    }
+    if (reply.getRound() < eraRound) {
+      return;
+    }
+    if (number == link.members()) {
+      receiveRelayed(reply);
+      return;
+    }
+    switch (reply.getStanding()) {
+      case CURRENT -> receiveCurrent(number, reply);
+      case RECOVERED -> listener.recovered();
+      case SUPERSEDED -> listener.superseded();
+      default -> {}
+    }
+  }
+
+  private void receiveCurrent(int number, BarrierReply reply) {
+    router.memberAnswered(number, reply.getRound());
+    roster = Math.max(roster, reply.getRoster());
+    long held = fences.position();
+    boolean agrees = absorb(fences, reply, listener::fetched);
+    quorum.count(number, reply, held, agrees);
+    if (!agrees) {
+      return;
+    }
+    if (reply.getDirectives().getVersion() > directives.getVersion()) {
+      directives = reply.getDirectives();
+    }
+    if (quorum.hasMoreFences(number) && !router.busyWith(reply.getApplied() - fences.position())) {
+      request();
+    }
+    long before = passed;
+    passed = Math.max(passed, quorum.clearedByMajority());
+    if (passed > before) {
+      router.passedByMajority(before, passed);
+      lease.passed(passed);
+    }
+    if (fences.position() > held && lease.lengthMs() > 0) {
+      // The erasure is not acknowledged until this lease holder reports that it has the fence.
+      requestOfAll();
+    }
+    if (passed > before || fences.position() > held) {
+      listener.advanced();
+    }
+  }
+
+  private void receiveRelayed(BarrierReply reply) {
+    if (reply.getRoster() > roster) {
+      // Some node has been replaced or retired, and only the authority knows whether this one has.
+      router.relayAnswered(reply.getRound());
+      requestOfAll();
+    } else if (absorb(fences, reply, listener::fetched)) {
+      router.relayAnswered(reply.getRound());
+      passed = Math.max(passed, reply.getRound());
+      router.passedByRelay(passed);
+      listener.advanced();
+    }
+  }
+
+  /**
+   * Appends the reply's new fences. Returns false if the reply's log differs from the node's copy.
+   */
+  static boolean absorb(FenceLog fences, BarrierReply reply, Consumer<List<Fence>> fetched) {
+    LogHead through = reply.getThrough();
+    long lacking = through.getPosition() - fences.position();
+    if (lacking <= 0) {
+      return fences.headAt(through.getPosition()).equals(through);
+    }
+    int count = reply.getFencesCount();
+    List<Fence> fresh = reply.getFencesList().subList((int) Math.max(0, count - lacking), count);
+    if (!fences.appendIfItGives(fresh, through)) {
+      return false;
+    }
+    fetched.accept(fresh);
+    return true;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.cenotaph.participant.barrier;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.LeaseClaim;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's side of a lease, if its store has chosen one. Gate loop only.
+ *
+ * <p>A passed round gives a lease that runs from when the round was <em>sent</em>. Each member that
+ * answered delays the acknowledgement of later erasures until the node reports that it has their
+ * fences, or the lease ends. So while the lease lasts, the node's copy holds every acknowledged
+ * erasure.
+ */
+public final class HeldLease {
+  /** A round that has not passed in this time means an outage. */
+  private static final long OUTAGE_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final int ROUNDS_REMEMBERED = 4096;
+
+  private final Loop loop;
+  private final @Nullable Lease terms;
+  private final long[] sentAt;
+  private long sent;
+  private long passed;
+  private long waitingSince;
+  private long endsAt;
+  private long earlierLeaseNanos;
+  private long earlierLeasesEndAt;
+  private @Nullable LongSupplier installed;
+  private Supplier<String> lineage = () -> "";
+
+  public HeldLease(Loop loop, @Nullable Lease terms) {
+    this.loop = loop;
+    this.terms = terms;
+    sentAt = new long[terms == null ? 1 : ROUNDS_REMEMBERED];
+    endsAt = loop.nanos();
+  }
+
+  /** The lease's length, or 0 if the store has no lease. */
+  public int lengthMs() {
+    return terms == null ? 0 : (int) terms.length().toMillis();
+  }
+
+  /**
+   * Passes the lease to a mirrored engine. From now on the node reports only the fences that the
+   * engine has {@code installed}, and its own requests always wait for a barrier.
+   */
+  public void handOn(LongSupplier installed) {
+    this.installed = installed;
+  }
+
+  /**
+   * Names the data that an engine keeps the lease in. An acknowledgement then need not wait out the
+   * lease of a dead predecessor on the same data.
+   */
+  public void keptIn(Supplier<String> lineage) {
+    this.lineage = lineage;
+  }
+
+  /** When the lease ends, on the loop's clock. */
+  public long endsAt() {
+    return endsAt;
+  }
+
+  /**
+   * Notes the longest lease that an earlier incarnation may hold. That process can go on renewing
+   * it until this one's first round has passed.
+   */
+  public void begin(Duration longestEarlier) {
+    // Doubled, because that process may run on another machine's clock.
+    earlierLeaseNanos = 2 * longestEarlier.toNanos();
+  }
+
+  /** Adds this node's claim to a round that is about to be sent. */
+  void sending(BarrierRequest.Builder request) {
+    loop.checkOnLoop();
+    if (passed == sent) {
+      waitingSince = loop.nanos();
+    }
+    sent = request.getRound();
+    sentAt[slot(sent)] = loop.nanos();
+    request.setLease(
+        LeaseClaim.newBuilder()
+            .setLengthMs(lengthMs())
+            .setUninstalled(installed == null ? 0 : request.getPosition() - installed.getAsLong())
+            .setEarlierMayHold(passed == 0 || loop.nanos() - earlierLeasesEndAt < 0)
+            .setLineage(installed == null ? "" : lineage.get())
+            .setStarting(terms != null && passed == 0));
+  }
+
+  void passed(long round) {
+    loop.checkOnLoop();
+    if (passed == 0) {
+      earlierLeasesEndAt = loop.nanos() + earlierLeaseNanos;
+    }
+    passed = round;
+    if (terms != null && sent - round < ROUNDS_REMEMBERED) {
+      endsAt = sentAt[slot(round)] + terms.length().toNanos();
+      waitingSince = sentAt[slot(round + 1)];
+    }
+  }
+
+  /** Whether requests that have already arrived may be judged now, with no barrier. */
+  public boolean covers() {
+    if (terms == null || installed != null || loop.nanos() - endsAt >= 0) {
+      return false;
+    }
+    return terms.use() == Lease.Use.ALWAYS
+        || (passed < sent && loop.nanos() - waitingSince >= OUTAGE_NANOS);
+  }
+
+  private int slot(long round) {
+    return (int) (round % sentAt.length);
+  }
+}

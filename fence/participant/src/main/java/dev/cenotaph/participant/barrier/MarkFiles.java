@@ -1,0 +1,52 @@
+package dev.cenotaph.participant.barrier;
+
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.RecordFile;
+import dev.cenotaph.protocol.v1.Mark;
+import java.io.IOException;
+
+/**
+ * The newest {@link Mark} that a node has been given, on its disk. Two files take turns, so that
+ * one can be rewritten while the other holds the last mark. One thread uses it.
+ */
+final class MarkFiles {
+  private static final String FORMAT = "witnessed mark";
+  private static final int VERSION = 1;
+
+  private final Disk disk;
+  private int turn;
+
+  MarkFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  Mark load() throws IOException {
+    Mark first = read(0);
+    Mark second = read(1);
+    turn = first.getNumber() > second.getNumber() ? 1 : 0;
+    return turn == 1 ? first : second;
+  }
+
+  void save(Mark mark) {
+    try (Disk.File file = open(turn)) {
+      file.truncate(0);
+      file.append(RecordFile.ofOne(FORMAT, VERSION, mark.toByteArray()));
+      file.sync();
+    }
+    turn = 1 - turn;
+  }
+
+  /** A file that is torn or damaged holds no mark, and the other one has the mark before it. */
+  private Mark read(int number) throws IOException {
+    try (Disk.File file = open(number)) {
+      // The last process may have died between its write and its sync.
+      file.sync();
+      byte[] record = RecordFile.readOne(file, FORMAT, VERSION);
+      return record == null ? Mark.getDefaultInstance() : Mark.parseFrom(record);
+    }
+  }
+
+  private Disk.File open(int number) {
+    return disk.open("mark-" + number);
+  }
+}

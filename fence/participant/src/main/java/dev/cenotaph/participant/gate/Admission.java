@@ -1,0 +1,186 @@
+package dev.cenotaph.participant.gate;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Writes;
+import dev.cenotaph.participant.audit.AuditShipper;
+import dev.cenotaph.participant.saga.SweepBudget;
+import dev.cenotaph.participant.saga.SweepCounts;
+import dev.cenotaph.protocol.v1.Refusal;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+
+/**
+ * Judges the requests that have finished waiting, because their barrier passed or their deadline
+ * ran out. It admits them, or refuses and audits them. Whatever it admits is recorded in the {@link
+ * Drain} in the same step, so that no sweep can miss it. Gate loop only.
+ */
+public final class Admission {
+  private static final Duration AFTER_LOST_AUDIT = Duration.ofSeconds(1);
+
+  private record Writer(String subject, long generation) {}
+
+  private final Loop loop;
+  private final Judge judge;
+  private final Drain drain;
+  private final SweepBudget sweepBudget;
+  private final AuditShipper audit;
+  private final SweepCounts counts;
+  private final Counter admittedWrites;
+  private final Counter refusedWrites;
+  private CompletableFuture<?> lastReplayHandedOn = CompletableFuture.completedFuture(null);
+
+  public Admission(
+      Loop loop,
+      Judge judge,
+      Drain drain,
+      SweepBudget sweepBudget,
+      AuditShipper audit,
+      SweepCounts counts,
+      MeterRegistry metrics) {
+    this.loop = loop;
+    this.judge = judge;
+    this.drain = drain;
+    this.sweepBudget = sweepBudget;
+    this.audit = audit;
+    this.counts = counts;
+    admittedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "admitted");
+    refusedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "refused");
+  }
+
+  long position() {
+    return judge.position();
+  }
+
+  /** Sends off the audit events of the requests just handled. */
+  void flush() {
+    audit.flush();
+  }
+
+  /** Judges a batch. The result completes when every write in it has settled. */
+  <W extends Claim> CompletableFuture<?> write(Writes<W> batch) {
+    loop.checkOnLoop();
+    List<W> passed = new ArrayList<>(batch.writes().size());
+    List<CompletableFuture<?>> open = new ArrayList<>(1);
+    for (W write : batch.writes()) {
+      Refusal.Builder objection = judge.objection(write);
+      if (objection == null) {
+        passed.add(write);
+      } else {
+        open.add(refuse(batch, write, objection));
+      }
+    }
+    if (!passed.isEmpty()) {
+      long admittedAt = loop.nanos();
+      CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();
+      drain.track(position(), stored);
+      admittedWrites.increment(passed.size());
+      open.add(stored.thenRun(() -> sweepBudget.wrote(admittedAt)));
+    }
+    return allOf(open);
+  }
+
+  <W extends Claim> CompletableFuture<?> refuseUnverified(Writes<W> batch) {
+    loop.checkOnLoop();
+    List<CompletableFuture<?>> open = new ArrayList<>();
+    for (W write : batch.writes()) {
+      open.add(refuse(batch, write, judge.unverified(write)));
+    }
+    return allOf(open);
+  }
+
+  <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
+    CompletableFuture<T> result =
+        CompletableFuture.<ReadFilter>completedFuture(judge).thenCompose(work);
+    // The drain keeps finished futures for a while, so it gets one that does not hold the rows
+    // read.
+    drain.track(position(), result.thenRun(() -> {}));
+    return result;
+  }
+
+  /** Judges log records. A subject's refused records of one generation make one audit event. */
+  <W extends Claim> CompletableFuture<?> replay(
+      List<W> records, Function<List<W>, CompletionStage<?>> apply) {
+    loop.checkOnLoop();
+    List<W> live = new ArrayList<>(records.size());
+    Map<Writer, Refusal.Builder> refusals = new LinkedHashMap<>();
+    for (W record : records) {
+      Refusal.Builder objection = judge.objection(record);
+      if (objection == null) {
+        live.add(record);
+      } else {
+        Writer writer = new Writer(record.subject(), record.generation());
+        Refusal.Builder event = refusals.computeIfAbsent(writer, first -> objection);
+        event.setReplayedRecords(event.getReplayedRecords() + 1);
+      }
+    }
+    if (!refusals.isEmpty()) {
+      counts.replayRefused(position());
+    }
+    List<CompletableFuture<?>> before = new ArrayList<>(List.of(lastReplayHandedOn));
+    for (Refusal.Builder refusal : refusals.values()) {
+      CompletableFuture<Void> audited = new CompletableFuture<>();
+      auditUntilSaved(refusal, audited);
+      before.add(audited);
+    }
+    long admittedAt = loop.nanos();
+    CompletableFuture<Void> handedOn = new CompletableFuture<>();
+    CompletableFuture<?> applied =
+        allOf(before)
+            .thenCompose(
+                ignored -> {
+                  try {
+                    return apply.apply(live);
+                  } finally {
+                    // Going through the loop keeps a long queue of batches from overflowing the
+                    // stack.
+                    loop.execute(() -> handedOn.complete(null));
+                  }
+                });
+    lastReplayHandedOn = handedOn;
+    drain.track(position(), applied);
+    return applied.thenRun(() -> sweepBudget.wrote(admittedAt));
+  }
+
+  private void auditUntilSaved(Refusal.Builder refusal, CompletableFuture<Void> audited) {
+    Runnable again =
+        () -> {
+          auditUntilSaved(refusal, audited);
+          audit.flush();
+        };
+    audit.add(
+        refusal, saved -> audited.complete(null), () -> loop.schedule(AFTER_LOST_AUDIT, again));
+  }
+
+  private <W extends Claim> CompletableFuture<?> refuse(
+      Writes<W> batch, W write, Refusal.Builder refusal) {
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    audit.add(
+        refusal,
+        refused -> {
+          refusedWrites.increment();
+          batch.refuse(write, refused);
+          answered.complete(null);
+        },
+        () -> {
+          batch.turnAway(List.of(write), "The node cannot record a refusal");
+          answered.complete(null);
+        });
+    return answered;
+  }
+
+  private static CompletableFuture<?> allOf(List<CompletableFuture<?>> futures) {
+    return futures.size() == 1
+        ? futures.get(0)
+        : CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,262 @@
+package dev.cenotaph.participant.gate;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Gate;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.participant.GateClosedException.Kind;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Settings;
+import dev.cenotaph.participant.Writes;
+import dev.cenotaph.participant.barrier.Barrier;
+import dev.cenotaph.participant.barrier.BarrierPacer;
+import dev.cenotaph.participant.barrier.HeldLease;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The gate's waiting room. It holds each request, within a memory budget, until a barrier sent
+ * after its arrival has passed or a lease covers it, and then gives it to {@link Admission}.
+ */
+public final class FencedGate implements Gate {
+  /** Roughly what the objects around a write or a read occupy. */
+  private static final long WRITE_OVERHEAD_BYTES = 256;
+
+  private static final long READ_BYTES = 16 << 10;
+
+  /** What the gate needs of the node around it. */
+  public interface Node {
+    /** Any thread may ask. */
+    Condition condition();
+
+    /** Any thread may ask. */
+    boolean spoolFull();
+
+    Barrier barrier();
+
+    HeldLease lease();
+  }
+
+  private abstract static class Request {
+    long round;
+    long arrivedAt;
+    boolean write;
+
+    abstract void pass();
+
+    /** The deadline has run out. */
+    abstract void expire();
+  }
+
+  private record Replay(long round, long fencePosition, Runnable pass) {}
+
+  private final Loop loop;
+  private final Settings settings;
+  private final Admission admission;
+  private final Node node;
+  private final BarrierPacer pacer;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
+
+  // Each flag is set by the first write or read to arrive, and cleared when the next round leaves.
+  // That wakes the loop once a round, and not once a request.
+  private final AtomicBoolean writeAsked = new AtomicBoolean();
+  private final AtomicBoolean readAsked = new AtomicBoolean();
+
+  private final Deque<Request> waiting = new ArrayDeque<>();
+  private final Deque<Replay> replays = new ArrayDeque<>();
+
+  public FencedGate(
+      Loop loop, Settings settings, Admission admission, BarrierPacer pacer, Node node) {
+    this.loop = loop;
+    this.settings = settings;
+    this.admission = admission;
+    this.node = node;
+    this.pacer = pacer;
+  }
+
+  public long heldBytes() {
+    return heldBytes.get();
+  }
+
+  @Override
+  public <W extends Claim> void write(Writes<W> batch) {
+    long bytes = batch.bytes() + WRITE_OVERHEAD_BYTES * batch.writes().size();
+    if (node.spoolFull()) {
+      batch.turnAway(batch.writes(), "The node's audit spool is full");
+    } else if (!reserve(bytes)) {
+      batch.turnAway(batch.writes(), "The node has too many requests waiting");
+    } else {
+      arrive(true, bytes, () -> admission.write(batch), () -> admission.refuseUnverified(batch));
+    }
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
+    Condition condition = node.condition();
+    if (condition != Condition.SERVING && condition != Condition.STARTING) {
+      Kind kind = condition == Condition.QUARANTINED ? Kind.QUARANTINED : Kind.UNVERIFIED;
+      return closed(kind, "The node does not serve: it is " + condition);
+    }
+    if (!reserve(READ_BYTES)) {
+      return closed(Kind.OVERLOADED, "The node has too many requests waiting");
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    arrive(
+        false,
+        READ_BYTES,
+        () -> forward(admission.read(work), result),
+        () -> forward(closed(Kind.UNVERIFIED, "The node could not verify its fences"), result));
+    return result;
+  }
+
+  @Override
+  public <W extends Claim> CompletableFuture<Void> replay(
+      List<W> records, long fencePosition, Function<List<W>, CompletionStage<?>> apply) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Runnable pass = () -> forward(admission.replay(records, apply).thenRun(() -> {}), result);
+    loop.execute(
+        () -> {
+          replays.add(new Replay(node.barrier().nextRound(), fencePosition, pass));
+          seekPassage(loop.nanos());
+        });
+    return result;
+  }
+
+  /** Assigns all that has arrived to the round that is about to be sent, and counts it. */
+  public int roundStarting() {
+    writeAsked.set(false);
+    readAsked.set(false);
+    int before = waiting.size();
+    pacer.roundStarting(collect());
+    return waiting.size() - before;
+  }
+
+  /** Lets through whatever the barrier, the lease and the node's condition now allow. */
+  public void release() {
+    release(node.lease().covers());
+  }
+
+  private void seekPassage(long wantedAt) {
+    if (node.condition() == Condition.SERVING && node.lease().covers()) {
+      roundStarting();
+      // The lease is checked again, because the first check does not cover requests that arrived
+      // after it.
+      if (node.lease().covers()) {
+        release(true);
+        return;
+      }
+    }
+    node.barrier().requestAt(wantedAt);
+  }
+
+  private void release(boolean onLease) {
+    loop.checkOnLoop();
+    long passed = onLease ? Long.MAX_VALUE : node.barrier().passed();
+    Condition condition = node.condition();
+    while (condition == Condition.SERVING && !waiting.isEmpty() && waiting.peek().round <= passed) {
+      waiting.remove().pass();
+    }
+    // A replayed record also waits for the fences that it was first judged by. A primary may have
+    // seen a reopening before a majority had, and without that fence its replica would drop the
+    // subject's new rows.
+    while (condition != Condition.DIVERGED
+        && !replays.isEmpty()
+        && replays.peek().round <= passed
+        && replays.peek().fencePosition <= admission.position()) {
+      replays.remove().pass.run();
+    }
+    admission.flush();
+  }
+
+  public void expireTimedOut() {
+    collect();
+    long cutoff = loop.nanos() - settings.deadline().toNanos();
+    while (!waiting.isEmpty() && waiting.peek().arrivedAt - cutoff <= 0) {
+      waiting.remove().expire();
+    }
+    admission.flush();
+  }
+
+  /** Returns how many of the arrivals were batches of writes. */
+  private int collect() {
+    loop.checkOnLoop();
+    int writes = 0;
+    for (Request request; (request = arrivals.poll()) != null; ) {
+      request.round = node.barrier().nextRound();
+      waiting.add(request);
+      writes += request.write ? 1 : 0;
+    }
+    return writes;
+  }
+
+  /**
+   * Takes memory from the budget. An empty gate accepts a request of any size, which could
+   * otherwise never pass.
+   */
+  private boolean reserve(long bytes) {
+    long before = heldBytes.getAndAdd(bytes);
+    if (before > 0 && before + bytes > settings.memoryBytes()) {
+      heldBytes.addAndGet(-bytes);
+      return false;
+    }
+    return true;
+  }
+
+  private void arrive(
+      boolean write,
+      long bytes,
+      Supplier<CompletableFuture<?>> pass,
+      Supplier<CompletableFuture<?>> expire) {
+    Request request =
+        new Request() {
+          @Override
+          void pass() {
+            settle(pass.get());
+          }
+
+          @Override
+          void expire() {
+            settle(expire.get());
+          }
+
+          private void settle(CompletableFuture<?> settled) {
+            settled.whenComplete((ignored, error) -> heldBytes.addAndGet(-bytes));
+          }
+        };
+    request.arrivedAt = loop.nanos();
+    request.write = write;
+    arrivals.add(request);
+    AtomicBoolean asked = write ? writeAsked : readAsked;
+    // A read shares any round that a write has already asked for.
+    if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {
+      loop.execute(() -> seekPassage(pacer.wantedAt(write)));
+    }
+  }
+
+  private static <T> CompletableFuture<T> closed(Kind kind, String why) {
+    return CompletableFuture.failedFuture(new GateClosedException(kind, why));
+  }
+
+  private static <T> CompletableFuture<T> forward(
+      CompletableFuture<T> from, CompletableFuture<T> to) {
+    return from.whenComplete(
+        (value, error) -> {
+          if (error == null) {
+            to.complete(value);
+          } else {
+            to.completeExceptionally(error);
+          }
+        });
+  }
+}

@@ -1,0 +1,61 @@
+package dev.cenotaph.participant.gate;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** The rules that the gate applies, by the fences that the node holds at the moment. */
+public final class Judge implements ReadFilter {
+  private final FenceLog fences;
+
+  public Judge(FenceLog fences) {
+    this.fences = fences;
+  }
+
+  long position() {
+    return fences.position();
+  }
+
+  public Tombstones tombstones() {
+    return Tombstones.of(fences);
+  }
+
+  @Override
+  public long deadThrough(String subject) {
+    return Generations.deadThrough(fences.generation(subject));
+  }
+
+  /** Why a write must be refused, or null if it passes. */
+  Refusal.@Nullable Builder objection(Claim write) {
+    long expected = fences.generation(write.subject());
+    long observed = write.generation();
+    if (Generations.isTombstone(expected)) {
+      return refusal(write, expected, Reason.ERASED);
+    }
+    if (observed == expected) {
+      return null;
+    }
+    if (observed == Generations.MISSING) {
+      return refusal(write, expected, Reason.MISSING_GENERATION);
+    }
+    boolean stale = Long.compareUnsigned(observed, expected) < 0;
+    return refusal(write, expected, stale ? Reason.STALE_GENERATION : Reason.FUTURE_GENERATION);
+  }
+
+  Refusal.Builder unverified(Claim write) {
+    return refusal(write, fences.generation(write.subject()), Reason.UNVERIFIED);
+  }
+
+  private static Refusal.Builder refusal(Claim write, long expected, Reason reason) {
+    return Refusal.newBuilder()
+        .setSubject(write.subject())
+        .setReason(reason)
+        .setExpectedGeneration(expected)
+        .setObservedGeneration(write.generation());
+  }
+}

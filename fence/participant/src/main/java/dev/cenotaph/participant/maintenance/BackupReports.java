@@ -1,0 +1,78 @@
+package dev.cenotaph.participant.maintenance;
+
+import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.BackupList;
+import dev.cenotaph.protocol.v1.Observation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the authority whenever the node's list of backups changes. Gate loop only. */
+final class BackupReports {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupReports.class);
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(10);
+
+  private record Listing(List<BackupCatalog.Entry> entries, List<BackupCatalog.Deletion> deleted) {}
+
+  private final MaintenanceContext context;
+  private final Worker worker;
+  private final BackupCatalog catalog;
+  private final KnownBackups known;
+  private BackupList reported = BackupList.getDefaultInstance();
+  private boolean busy;
+
+  BackupReports(
+      MaintenanceContext context, Worker worker, BackupCatalog catalog, BackupList remembered) {
+    this.context = context;
+    this.worker = worker;
+    this.catalog = catalog;
+    known = new KnownBackups(context.identity().store().kind() == StoreKind.EXTERNAL);
+    rejoin(remembered);
+  }
+
+  void rejoin(BackupList remembered) {
+    reported = remembered;
+    known.remember(remembered);
+  }
+
+  void tick() {
+    if (!busy) {
+      busy = true;
+      worker.call(this::list, this::report, this::failed);
+    }
+  }
+
+  /**
+   * Reads the deletions after the backups, so that one deleted in between is not reported as
+   * present.
+   */
+  private Listing list() throws IOException {
+    return new Listing(catalog.backups(), catalog.deleted());
+  }
+
+  private void report(Listing listing) {
+    BackupList now = known.update(listing.entries, listing.deleted, context.loop().epochMillis());
+    Runnable recorded =
+        () -> worker.run(() -> catalog.recorded(listing.entries), () -> pause(POLL), this::failed);
+    if (now.equals(reported)) {
+      recorded.run();
+    } else {
+      reported = now;
+      context.receipts().observe(Observation.newBuilder().setBackups(now), recorded);
+    }
+  }
+
+  private void failed(Exception error) {
+    LOG.warn("Cannot list the backups: {}", error.toString());
+    pause(AFTER_FAILURE);
+  }
+
+  private void pause(Duration length) {
+    context.loop().schedule(length, () -> busy = false);
+  }
+}

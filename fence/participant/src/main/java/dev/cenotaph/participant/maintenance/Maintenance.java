@@ -1,0 +1,114 @@
+package dev.cenotaph.participant.maintenance;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.saga.Saga;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node does for an erasure after confirming it: patrol, recheck, purge, and naming its
+ * backups. A store that brings no {@link Custody} only answers rechecks. Gate loop only.
+ */
+public final class Maintenance {
+  private record Duties(Patrol patrol, Purging purging, BackupReports backups) {}
+
+  private final MaintenanceContext context;
+  private final Rechecks rechecks;
+  private final FaultWatch faults;
+  private final @Nullable Duties duties;
+  private final PurgeReports purgeReports;
+  private boolean restoring;
+
+  public Maintenance(
+      MaintenanceContext context, Saga saga, @Nullable Custody custody, NodeCustody record) {
+    this.context = context;
+    context.lapses().adopt(record);
+    Worker errands = context.newWorker("maintenance");
+    rechecks = new Rechecks(context, errands);
+    faults = new FaultWatch(context, saga, record);
+    duties =
+        custody == null
+            ? null
+            : new Duties(
+                new Patrol(context, context.tools().surveyor().guard(custody.scan()), record),
+                new Purging(context, custody.purger(), record),
+                new BackupReports(context, errands, custody.backups(), record.getBackups()));
+    purgeReports = new PurgeReports(context.receipts(), duties == null ? null : duties.purging);
+    restoring = record.hasRestoring();
+  }
+
+  public Positions withdrawn() {
+    return context.lapses().withdrawn();
+  }
+
+  /**
+   * Repeats the reports that a recovered authority has forgotten. {@code withdrawn} is what {@link
+   * #withdrawn} gave before the node rejoined.
+   */
+  public void rejoin(NodeCustody record, Positions withdrawn) {
+    context.loop().checkOnLoop();
+    context.lapses().adopt(record);
+    context.lapses().reportAgain(withdrawn);
+    faults.rejoin(record);
+    purgeReports.rejoin();
+    restoring = record.hasRestoring();
+    if (duties != null) {
+      duties.purging.rejoin(record);
+      duties.backups.rejoin(record.getBackups());
+    }
+  }
+
+  /**
+   * Surveys the store. This runs in quarantine too, or a fault could prolong the quarantine
+   * unreported.
+   */
+  public void survey() {
+    faults.tick();
+  }
+
+  public boolean surveyed() {
+    return faults.surveyed();
+  }
+
+  /**
+   * Call it only while the node serves. Before that, rows of confirmed erasures are to be expected.
+   */
+  public void tick(Directives directives) {
+    context.loop().checkOnLoop();
+    if (restoring) {
+      restoring = false;
+      context.receipts().observe(Observation.newBuilder().setQuarantinePassed(true), () -> {});
+    }
+    rechecks.tick(directives.getRechecksList());
+    if (duties == null) {
+      context.lapses().release(context.lapses().committed());
+    } else {
+      duties.patrol.tick();
+      duties.purging.tick(directives.getPurgeThrough());
+      duties.backups.tick();
+    }
+    purgeReports.tick(directives);
+  }
+
+  /**
+   * How much of the latest patrol is done. Any thread may call this, {@link #purgeOverdue} and
+   * {@link #stop}.
+   */
+  public double patrolCovered() {
+    return duties == null ? 0 : duties.patrol.covered();
+  }
+
+  public boolean purgeOverdue() {
+    return duties != null && duties.purging.overdue();
+  }
+
+  public void stop() {
+    if (duties != null) {
+      duties.purging.stop();
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package dev.cenotaph.participant.maintenance;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.DutyCycle;
+import dev.cenotaph.participant.Purger;
+import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.saga.Receipts;
+import dev.cenotaph.participant.saga.Sweep;
+import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.PurgeRun;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the node purges. A purge may rewrite the whole store, so it runs only if the node
+ * has confirmed an erasure of its own since the last, and as late as the deadline safely allows,
+ * unless an operator asks for it now. Gate loop only.
+ */
+final class Purging {
+  private static final Logger LOG = LoggerFactory.getLogger(Purging.class);
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
+  private static final int SEARCH_BATCH = 4096;
+
+  private final MaintenanceContext context;
+  private final Loop loop;
+  private final Purger purger;
+  private final Worker worker;
+  private final Lapses.FindTracker finds;
+  private final Timer runs;
+  private final Counter failures;
+  private final long deadlineNanos;
+
+  /**
+   * Confirmed positions that need no purge: those already purged, reopenings, and erasures of other
+   * shards' subjects.
+   */
+  private Positions settled;
+
+  /**
+   * Confirmed positions that are known to need a purge. One is enough to schedule it, so the search
+   * stops there.
+   */
+  private volatile Positions owed = Positions.NONE;
+
+  /** Every erasure confirmed before this time is purged, so the deadline is counted from it. */
+  private volatile long cleanAt;
+
+  /** How long before the deadline a purge starts. */
+  private volatile long leadNanos;
+
+  private boolean busy;
+  private String lastError = "";
+  private volatile boolean stopped;
+  private volatile @Nullable DutyCycle running;
+
+  Purging(MaintenanceContext context, Purger purger, NodeCustody record) {
+    this.context = context;
+    this.purger = purger;
+    loop = context.loop();
+    worker = context.newWorker("purge");
+    finds = context.lapses().trackFinds();
+    runs = context.metrics().timer("cenotaph.purge.runs");
+    failures = context.metrics().counter("cenotaph.purge.failures");
+    Duration deadline = context.identity().store().schedule().purgeDeadline();
+    deadlineNanos = deadline.toNanos();
+    leadNanos = deadlineNanos / 2;
+    settled = Positions.from(record.getPurged());
+    // A restart must not put the deadline off.
+    long ageMs =
+        record.getUnpurgedSinceMs() == 0 ? 0 : loop.epochMillis() - record.getUnpurgedSinceMs();
+    cleanAt =
+        loop.nanos()
+            - Duration.ofMillis(Longs.constrainToRange(ageMs, 0, deadline.toMillis())).toNanos();
+  }
+
+  void rejoin(NodeCustody record) {
+    settled = settled.intersect(Positions.from(record.getPurged()));
+  }
+
+  /** Whether the deadline has passed for some erasure. Any thread may call. */
+  boolean overdue() {
+    return !owed.isEmpty() && leftNanos() < 0;
+  }
+
+  /** Whether nothing up to a position is left to purge. */
+  boolean purgedThrough(long position) {
+    return settled.minus(finds.seen()).watermark() >= position;
+  }
+
+  /** Why the last purge failed, until one succeeds. Empty otherwise. */
+  String lastError() {
+    return lastError;
+  }
+
+  /** Ends a purge at its next rest. Any thread may call. */
+  void stop() {
+    stopped = true;
+    DutyCycle cycle = running;
+    if (cycle != null) {
+      cycle.cancel();
+    }
+  }
+
+  /** Call it only while the node serves. */
+  void tick(long purgeThrough) {
+    if (busy) {
+      return;
+    }
+    settled = settled.minus(finds.seen());
+    finds.reset();
+    Positions standing = context.lapses().standing();
+    owed = owed.intersect(standing);
+    Positions asked = Positions.range(1, purgeThrough);
+    if (!owed.intersect(asked).isEmpty() || (!owed.isEmpty() && leftNanos() <= leadNanos)) {
+      purge(standing);
+      return;
+    }
+    Positions unknown = (owed.isEmpty() ? standing : standing.intersect(asked)).minus(settled);
+    if (!unknown.isEmpty()) {
+      search(unknown.lowest(SEARCH_BATCH));
+    } else if (owed.isEmpty()) {
+      cleanAt = loop.nanos();
+    }
+  }
+
+  private long leftNanos() {
+    return cleanAt + deadlineNanos - loop.nanos();
+  }
+
+  /**
+   * Works out which of these positions need a purge. An erasure whose rows were found here needs
+   * one even if another shard owns its subject.
+   */
+  private void search(Positions positions) {
+    busy = true;
+    worker.call(
+        () -> Sweep.positionsOf(Sweep.owedBy(context.identity(), context.fences(), positions)),
+        own -> {
+          busy = false;
+          owed = owed.plus(own).plus(positions.intersect(context.lapses().ever()));
+          settled = settled.plus(positions.minus(owed));
+        },
+        this::failed);
+  }
+
+  private void purge(Positions swept) {
+    busy = true;
+    long beganAt = loop.nanos();
+    PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
+    // The purge is gentle at the time when it is due to start. It then speeds up, and takes no
+    // rests once half of the time to the deadline has gone.
+    DutyCycle cycle =
+        new DutyCycle(loop::nanos, () -> DutyCycle.shareAt(2 - 2.0 * leftNanos() / leadNanos));
+    running = cycle;
+    if (stopped) {
+      cycle.cancel();
+    }
+    worker.run(
+        () -> {
+          context.fences().sync();
+          purger.purge(swept, Tombstones.of(context.fences()), cycle);
+        },
+        () -> {
+          long tookNanos = loop.nanos() - beganAt;
+          runs.record(Duration.ofNanos(tookNanos));
+          leadNanos = Longs.constrainToRange(3 * tookNanos, deadlineNanos / 4, deadlineNanos);
+          // A row that was found meanwhile may have been removed after the rewrite had passed it.
+          Positions purged = swept.minus(finds.seen());
+          settled = settled.plus(purged);
+          owed = Positions.NONE;
+          lastError = "";
+          cleanAt = beganAt;
+          run.setPositions(purged.toMessage());
+          context.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
+        },
+        this::failed);
+  }
+
+  private void failed(Exception error) {
+    if (!(error instanceof CancellationException)) {
+      failures.increment();
+      lastError = Receipts.shortened(requireNonNullElse(error.getMessage(), error.toString()));
+      LOG.warn("The purge failed, and will try again: {}", error.toString());
+    }
+    loop.schedule(AFTER_FAILURE, () -> busy = false);
+  }
+}

@@ -1,0 +1,206 @@
+package dev.cenotaph.participant.saga;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.hash.Hashing;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.v1.Coverage;
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.Inspected;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.OtherSubject;
+import dev.cenotaph.protocol.v1.Remainder;
+import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.Survey;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Ends a pass in a store that has an {@link Inspector}: finds out what each erasure left behind,
+ * sets a reminder for kept rows, and tells the authority. Gate loop only.
+ *
+ * <p>An erasure with kept rows is verified like any other and joins the progress, so it costs the
+ * node nothing while it waits. The authority keeps it partial until a later pass finds none.
+ */
+public final class Inspections {
+  private static final int BATCH = 1024;
+
+  /**
+   * The findings of all three lanes must fit in one receipt. Sweeps beyond this limit are left for
+   * a later pass.
+   */
+  private static final int BYTES_PER_PASS = 256 << 10;
+
+  private static final int SPELLINGS = 16;
+
+  /** What one pass found. */
+  interface Result {
+    Result NONE = Runnable::run;
+
+    /** Call it straight after {@link Receipts#verified}, so that both are in one receipt. */
+    void report(Runnable then);
+  }
+
+  private record Seen(Survey survey, List<Finding> findings) {}
+
+  private final SweepPass.Tools tools;
+  private final FenceLog fences;
+  private final Receipts receipts;
+  private final Reminders reminders;
+  private Consumer<Positions> sweptAgain = positions -> {};
+  private List<OtherSubject> otherSubjects = List.of();
+  private long coverageSent;
+
+  Inspections(SweepPass.Tools tools, FenceLog fences, Receipts receipts) {
+    this.tools = tools;
+    this.fences = fences;
+    this.receipts = receipts;
+    reminders = new Reminders(tools);
+  }
+
+  public Reminders reminders() {
+    return reminders;
+  }
+
+  /** Sets the listener that is told when confirmed erasures have been swept again. */
+  public void onSweptAgain(Consumer<Positions> listener) {
+    sweptAgain = listener;
+  }
+
+  void obey(List<OtherSubject> declared) {
+    otherSubjects = declared;
+  }
+
+  /** Sends the list of covered tables again, since a recovered authority may have lost it. */
+  void rejoin() {
+    coverageSent = 0;
+  }
+
+  /** The most erasures that one pass may take. */
+  int batch(int wanted) {
+    return tools.surveyor().inspector() == null ? wanted : Math.min(wanted, BATCH);
+  }
+
+  /**
+   * Inspects the sweeps that a pass has verified, and gives an error to those that must not be
+   * confirmed after all.
+   *
+   * @param progress the node's, which so far covers only erasures that an earlier pass verified
+   */
+  void inspect(List<Sweep> sweeps, Worker worker, Positions progress, Consumer<Result> then) {
+    Inspector inspector = tools.surveyor().inspector();
+    List<Sweep> swept = sweeps.stream().filter(Sweep::verifiable).toList();
+    if (inspector == null || swept.isEmpty()) {
+      then.accept(Result.NONE);
+      return;
+    }
+    Consumer<Exception> failed =
+        error -> {
+          swept.forEach(sweep -> sweep.error = "The check failed: " + Receipts.describe(error));
+          then.accept(Result.NONE);
+        };
+    worker.call(
+        () -> look(inspector, swept),
+        seen -> {
+          Inspected.Builder found = judge(swept, seen);
+          found.setAgain(Positions.from(found.getVerified()).intersect(progress).toMessage());
+          Map<Long, Long> dueAtMs = dueDates(found);
+          reminders.setFirst(
+              dueAtMs,
+              progress,
+              () -> then.accept(next -> report(found, seen.survey, dueAtMs, next)),
+              failed);
+        },
+        failed);
+  }
+
+  /**
+   * Surveys the store after inspecting it, so that a fault that arose during the inspection is
+   * noticed.
+   */
+  private Seen look(Inspector inspector, List<Sweep> swept) throws IOException {
+    List<Finding> findings =
+        inspector.inspect(
+            swept.stream().map(sweep -> Sweep.targetAt(fences, sweep.position)).toList());
+    checkState(findings.size() == swept.size(), "%s answers for %s", findings.size(), swept.size());
+    return new Seen(tools.surveyor().requireSound(), findings);
+  }
+
+  private Inspected.Builder judge(List<Sweep> swept, Seen seen) {
+    Inspected.Builder found = Inspected.newBuilder().setStoreNowMs(seen.survey.getNowMs());
+    int bytes = 0;
+    for (int i = 0; i < swept.size(); i++) {
+      Sweep sweep = swept.get(i);
+      if (bytes > BYTES_PER_PASS) {
+        sweep.claimsDone = false;
+        continue;
+      }
+      Finding finding = seen.findings.get(i);
+      bytes += finding.getSerializedSize();
+      List<String> spellings = finding.getStoredAsList().stream().limit(SPELLINGS).toList();
+      List<String> undecided = spellings.stream().filter(id -> !declared(sweep, id)).toList();
+      if (finding.getRows() > 0) {
+        sweep.error = "The verifier found " + finding.getRows() + " rows after the sweep";
+        continue;
+      }
+      for (Retained kept : finding.getRetainedList()) {
+        if (!reminders.supported()) {
+          sweep.error = "The store keeps rows of " + kept.getTable() + " but takes no reminders";
+        } else if (kept.getFirstDueMs() <= sweep.sweptAtMs) {
+          sweep.error = "The sweep left kept rows of " + kept.getTable() + " that are due";
+        }
+      }
+      if (!undecided.isEmpty()) {
+        sweep.error =
+            "The store has rows under another spelling of this id: " + String.join(", ", undecided);
+      }
+      if (finding.getRetainedCount() > 0 || !spellings.isEmpty()) {
+        found
+            .addRemaindersBuilder()
+            .setPosition(sweep.position)
+            .setFinding(finding.toBuilder().clearStoredAs().addAllStoredAs(spellings));
+      }
+    }
+    return found.setVerified(
+        Sweep.positionsOf(swept.stream().filter(Sweep::verifiable).toList()).toMessage());
+  }
+
+  private boolean declared(Sweep sweep, String spelling) {
+    return otherSubjects.stream()
+        .anyMatch(one -> one.getPosition() == sweep.position && one.getStoredAs().equals(spelling));
+  }
+
+  private static Map<Long, Long> dueDates(Inspected.Builder found) {
+    Positions verified = Positions.from(found.getVerified());
+    Map<Long, Long> dueAtMs = new TreeMap<>();
+    for (Remainder left : found.getRemaindersList()) {
+      if (verified.contains(left.getPosition())) {
+        left.getFinding()
+            .getRetainedList()
+            .forEach(kept -> dueAtMs.merge(left.getPosition(), kept.getFirstDueMs(), Math::min));
+      }
+    }
+    return dueAtMs;
+  }
+
+  private void report(
+      Inspected.Builder found, Survey survey, Map<Long, Long> dueAtMs, Runnable then) {
+    Positions verified = Positions.from(found.getVerified());
+    sweptAgain.accept(Positions.from(found.getAgain()));
+    Coverage coverage = Coverage.newBuilder().addAllTables(survey.getTablesList()).build();
+    long id = Hashing.sha256().hashBytes(coverage.toByteArray()).asLong();
+    if (id != coverageSent) {
+      found.setCoverage(coverage);
+      coverageSent = id;
+    }
+    receipts.observe(
+        Observation.newBuilder().setInspected(found.setCoverageId(id)),
+        () -> reminders.replace(verified, dueAtMs, then));
+  }
+}

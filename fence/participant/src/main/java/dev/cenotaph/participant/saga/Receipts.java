@@ -1,0 +1,228 @@
+package dev.cenotaph.participant.saga;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.participant.StoreFaultException;
+import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.SweepReport;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Tells the authority what has been verified. One receipt is in flight at a time, and is repeated
+ * until it is committed; what happens meanwhile makes up the next. Gate loop only.
+ */
+public final class Receipts {
+  private static final int REPORTS_PER_RECEIPT = 10_000;
+  private static final int ERROR_CHARS = 200;
+  private static final Duration WHILE_REJOINING = Duration.ofMillis(200);
+  private static final long PROGRESS_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Loop loop;
+  private final AuthorityLink link;
+  private final AuthorityCalls calls;
+  private final SweepCounts counts;
+  private final Consumer<Standing> answered;
+  private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
+  private Incarnation from;
+
+  /**
+   * Observations to send, and their callbacks. Both are bounded, because each sender waits for its
+   * last observation to be committed.
+   */
+  private final List<Observation> observations = new ArrayList<>();
+
+  private final Queue<Runnable> observers = new ArrayDeque<>();
+  private Positions confirmed;
+  private Positions verified = Positions.NONE;
+  private long verifiedAtMs;
+  private long sequence;
+  private long sentAt;
+  private boolean inFlight;
+
+  public Receipts(
+      Loop loop,
+      AuthorityLink link,
+      AuthorityCalls calls,
+      SweepCounts counts,
+      Incarnation from,
+      Positions confirmed,
+      Consumer<Standing> answered) {
+    this.loop = loop;
+    this.link = link;
+    this.calls = calls;
+    this.counts = counts;
+    sentAt = loop.nanos();
+    this.from = from;
+    this.confirmed = confirmed;
+    this.answered = answered;
+  }
+
+  /** Whether so much is unreported that the saga should take no more work. */
+  boolean congested() {
+    return reports.size() > 4 * REPORTS_PER_RECEIPT;
+  }
+
+  /** Notes how far a sweep has got. It goes with the next receipt. */
+  void swept(Sweep sweep) {
+    SweepReport.Builder report = report(sweep.position).setRowsSwept(sweep.rowsSwept);
+    if (sweep.rowsLeft >= 0) {
+      report.setRowsLeft(sweep.rowsLeft);
+    }
+  }
+
+  /** Adds rows that no earlier sweep of the erasure could have removed. */
+  void removedMore(long position, long rows) {
+    SweepReport.Builder report = report(position);
+    report.setRowsRemoved(report.getRowsRemoved() + rows);
+  }
+
+  /** Sends the waiting sweep reports if no receipt has gone out for a while. */
+  void flushProgress() {
+    if (!reports.isEmpty() && loop.nanos() - sentAt >= PROGRESS_NANOS) {
+      flush();
+    }
+  }
+
+  /** Whether the next receipt has room for every report. */
+  boolean fitsOneReceipt() {
+    return reports.size() <= REPORTS_PER_RECEIPT;
+  }
+
+  void failed(long position, String error, long retryAtMs) {
+    SweepReport.Builder report = report(position);
+    report
+        .setFailedAttempts(report.getFailedAttempts() + 1)
+        .setLastError(shortened(error))
+        .setRetryAtMs(retryAtMs);
+  }
+
+  /** Adds positions that the node's durable progress covers. */
+  void verified(Positions positions) {
+    loop.checkOnLoop();
+    verified = verified.plus(positions);
+    verifiedAtMs = loop.epochMillis();
+  }
+
+  /** An error as text. Reports cut it short, so a store fault's leaves out the class name. */
+  public static String describe(Exception error) {
+    return error instanceof StoreFaultException
+        ? String.valueOf(error.getMessage())
+        : error.toString();
+  }
+
+  public static String shortened(String error) {
+    return error.substring(0, Math.min(error.length(), ERROR_CHARS));
+  }
+
+  /** What the authority has committed as confirmed by this node. */
+  public Positions confirmed() {
+    return confirmed;
+  }
+
+  /** Makes sure that no confirmation made before a find reaches the authority after it. */
+  public void withdraw(Positions positions) {
+    loop.checkOnLoop();
+    verified = verified.minus(positions);
+  }
+
+  /** Sends an observation in order with the receipts, and runs {@code then} at its commit. */
+  public void observe(Observation.Builder observation, Runnable then) {
+    loop.checkOnLoop();
+    observations.add(observation.setAtMs(loop.epochMillis()).build());
+    observers.add(then);
+    flush();
+  }
+
+  void flush() {
+    loop.checkOnLoop();
+    if (inFlight || (verified.isEmpty() && reports.isEmpty() && observations.isEmpty())) {
+      return;
+    }
+    Receipt.Builder next =
+        Receipt.newBuilder()
+            .setSequence(++sequence)
+            .setVerifiedAtMs(verifiedAtMs)
+            .setCountedFrom(counts.countedFrom());
+    while (next.getReportsCount() < REPORTS_PER_RECEIPT && !reports.isEmpty()) {
+      next.addReports(reports.pollFirstEntry().getValue());
+    }
+    // An erasure whose report does not fit is confirmed in a later receipt, so that its count of
+    // rows never arrives after it.
+    Positions confirming =
+        reports.isEmpty()
+            ? verified
+            : verified.intersect(Positions.range(1, reports.firstKey() - 1));
+    verified = verified.minus(confirming);
+    Receipt receipt =
+        next.setVerified(confirming.toMessage()).addAllObservations(observations).build();
+    observations.clear();
+    inFlight = true;
+    sentAt = loop.nanos();
+    send(receipt);
+  }
+
+  void speakAs(Incarnation rejoined, Positions stillConfirmed) {
+    confirmed = stillConfirmed;
+    from = rejoined;
+  }
+
+  private void send(Receipt receipt) {
+    calls.call(
+        member -> link.confirm(member, receipt.toBuilder().setFrom(from).build()),
+        reply -> {
+          if (reply.getStanding() == Standing.RECOVERED) {
+            // The next barrier gets the same answer and makes the node rejoin, after which this can
+            // succeed.
+            loop.schedule(WHILE_REJOINING, () -> send(receipt));
+            return;
+          }
+          // After any other answer this incarnation is finished, and sends no more.
+          inFlight = reply.getStanding() != Standing.CURRENT;
+          if (!inFlight) {
+            confirmed =
+                confirmed.plus(Positions.from(receipt.getVerified())).minus(withdrawn(receipt));
+            for (int i = 0; i < receipt.getObservationsCount(); i++) {
+              observers.remove().run();
+            }
+          }
+          answered.accept(reply.getStanding());
+          flush();
+        });
+  }
+
+  private static Positions withdrawn(Receipt receipt) {
+    Positions withdrawn = found(receipt);
+    for (Observation seen : receipt.getObservationsList()) {
+      withdrawn =
+          withdrawn
+              .plus(Positions.from(seen.getStuck()))
+              .plus(Positions.from(seen.getFaults().getWithdrawn()));
+    }
+    return withdrawn;
+  }
+
+  private static Positions found(Receipt receipt) {
+    return Positions.of(
+        receipt.getObservationsList().stream()
+            .flatMap(observation -> observation.getFound().getFindsList().stream())
+            .mapToLong(Find::getPosition)
+            .toArray());
+  }
+
+  private SweepReport.Builder report(long position) {
+    return reports.computeIfAbsent(position, at -> SweepReport.newBuilder().setPosition(at));
+  }
+}

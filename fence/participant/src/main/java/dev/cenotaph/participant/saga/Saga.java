@@ -1,0 +1,549 @@
+package dev.cenotaph.participant.saga;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.CleanStop;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.StartReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part of every erasure. Its copy of the fence log is the work queue, and it takes work
+ * only when it has room. Gate loop only.
+ *
+ * <p>Three lanes run a {@link SweepPass} each, side by side: one for the newest erasures, one for a
+ * backlog, and one for exceptions, which are the subjects that are huge or keep failing. A position
+ * enters the progress only once it is verified, and a receipt only once that progress is durable.
+ */
+public final class Saga {
+  public static final int BACKLOG_BATCH = 16_384;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Saga.class);
+  private static final int NEWEST_BATCH = 256;
+  private static final int EXCEPTION_BATCH = 64;
+
+  /** With this many exceptions the engine itself is failing, and new work waits. */
+  private static final int MAX_EXCEPTIONS = 100_000;
+
+  /**
+   * After this many failures, which take three seconds, an erasure counts as stuck and no longer
+   * keeps the node in quarantine.
+   */
+  private static final int STUCK_AFTER_FAILURES = 6;
+
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+  private static final int MAX_DOUBLINGS = 8;
+  private static final Duration WHILE_STOPPING = Duration.ofMillis(5);
+
+  /** How long positions that needed no sweep on this node may wait to share another receipt. */
+  private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * In a store with many shards that wait grows by this much a shard, which limits the store to 5
+   * such receipts a second.
+   */
+  private static final long RIDE_ALONG_NANOS_PER_SHARD = Duration.ofMillis(200).toNanos();
+
+  /**
+   * Taking up new fences costs a sync of the fence log, so those for other shards' subjects are
+   * taken up only this often.
+   */
+  private static final long GATHER_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final class Lane {
+    final Worker worker;
+    boolean busy;
+
+    Lane(Worker worker) {
+      this.worker = worker;
+    }
+  }
+
+  private final Loop loop;
+  private final Identity identity;
+  private final FenceLog fences;
+  private final SweepPass.Tools tools;
+  private final Receipts receipts;
+  private final Runnable changed;
+  private final Inspections inspections;
+  private final Lane newest;
+  private final Lane backlog;
+  private final Lane exceptional;
+  private final Queue<Sweep> exceptions =
+      new PriorityQueue<>(
+          Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
+              .thenComparingLong(sweep -> sweep.position));
+
+  /** The verified positions, which the engine saves with its rows. */
+  private Positions progress = Positions.NONE;
+
+  /** Positions that are verified, but not yet saved or reported. */
+  private Positions unsaved = Positions.NONE;
+
+  /** Positions that are confirmed or in hand. Everything else in the fence log is still to do. */
+  private Positions taken = Positions.NONE;
+
+  /** Positions that must be swept before the node may serve. */
+  private Positions quarantine = Positions.NONE;
+
+  /** Lapsed positions, which may not be confirmed until {@link #redo}. */
+  private Positions held = Positions.NONE;
+
+  /**
+   * Positions whose confirmation was withdrawn because of a store fault. A pass that was under way
+   * at the time may not confirm them.
+   */
+  private Positions distrusted = Positions.NONE;
+
+  /** The time of the store's latest repair for which every confirmation has been withdrawn. */
+  private long repairedAtMs;
+
+  private int uncommittedWithdrawals;
+  private boolean halted;
+  private long savedAt;
+  private long takenAt;
+  private boolean beganEmpty;
+
+  /**
+   * Every fence after this position is for a subject that another shard owns, so it is not urgent.
+   */
+  private long ownThrough;
+
+  /** {@code changed} is run on the gate's loop whenever a lane falls idle. */
+  public Saga(
+      Identity identity,
+      FenceLog fences,
+      SweepPass.Tools tools,
+      Receipts receipts,
+      Function<String, Loop> loops,
+      Runnable changed) {
+    this.identity = identity;
+    this.fences = fences;
+    this.tools = tools;
+    this.receipts = receipts;
+    this.changed = changed;
+    loop = tools.engineWorker().home();
+    inspections = new Inspections(tools, fences, receipts);
+    newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
+    backlog = new Lane(new Worker(loops.apply("verify-backlog"), loop));
+    exceptional = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
+  }
+
+  /** Compares the progress that came with the data to the authority's record of this node. */
+  public void resume(Positions own, StartReply record) {
+    Positions confirmed = Positions.from(record.getConfirmed());
+    tools.counts().resume(record);
+    progress = own;
+    repairedAtMs = RepairMark.in(own);
+    taken = own.intersect(confirmed);
+    Positions unfinished = Positions.from(record.getCustody().getRestoring().getRewound());
+    quarantine = owed(record).plus(unfinished).minus(own);
+    ownThrough = fences.position();
+    takenAt = loop.nanos();
+    savedAt = loop.nanos();
+    if (quarantined()) {
+      LOG.warn(
+          "This node's data predates {} fences; it sweeps before it serves", quarantine.size());
+    }
+  }
+
+  /** Says that a scan found no row at all in the store, before the gate had admitted anything. */
+  public void beganEmpty() {
+    beganEmpty = true;
+  }
+
+  /** Verifies again what a recovered authority has forgotten, as a restart would. */
+  public void rejoin(StartReply record, Incarnation self) {
+    Positions confirmed = Positions.from(record.getConfirmed());
+    taken = taken.minus(progress.minus(confirmed));
+    quarantine = quarantine.plus(owed(record).minus(progress));
+    receipts.speakAs(self, confirmed);
+    inspections.rejoin();
+  }
+
+  /** What the node's data must have been swept of before it serves. */
+  private static Positions owed(StartReply record) {
+    return Positions.from(record.getConfirmed()).plus(Positions.range(1, record.getRegisteredAt()));
+  }
+
+  /**
+   * Keeps these lapsed erasures from being confirmed until {@link #redo}. If a restore has also
+   * undone the sweep of one, it is still swept before the node serves.
+   */
+  public void hold(Positions positions) {
+    loop.checkOnLoop();
+    held = held.plus(positions);
+    quarantine = quarantine.plus(positions.minus(progress));
+    taken = taken.plus(positions.minus(quarantine));
+  }
+
+  /** Sweeps, verifies and confirms again erasures whose confirmation was withdrawn. */
+  public void redo(Positions positions) {
+    loop.checkOnLoop();
+    held = held.minus(positions);
+    taken = taken.minus(positions);
+    ownThrough = fences.position();
+  }
+
+  /** Begins no pass while the store has a fault. */
+  public void halt(boolean faulty) {
+    halted = faulty;
+  }
+
+  /**
+   * Forgets that these positions were ever verified, on disk too, so that a later backup does not
+   * claim them. Run the result once the authority has committed the withdrawal. They are swept
+   * again after that, when the lanes are idle.
+   */
+  public Runnable distrust(Positions positions) {
+    loop.checkOnLoop();
+    if (positions.isEmpty()) {
+      return () -> {};
+    }
+    distrusted = distrusted.plus(positions);
+    uncommittedWithdrawals++;
+    receipts.withdraw(positions);
+    forgetDistrusted();
+    return () -> uncommittedWithdrawals--;
+  }
+
+  private void forgetDistrusted() {
+    // Lapsed erasures stay in the progress, because the node would otherwise go into quarantine for
+    // them.
+    progress = progress.minus(distrusted.minus(held));
+    unsaved = unsaved.minus(distrusted);
+    Positions left = progress;
+    tools
+        .commitWorker()
+        .run(
+            () -> tools.engine().commit(left),
+            () -> {},
+            error -> LOG.warn("Cannot save the withdrawal: {}", error.toString()));
+  }
+
+  /**
+   * Puts the distrusted erasures back in the work queue once that is safe. Returns false while some
+   * must still wait.
+   */
+  private boolean retake() {
+    if ((!distrusted.isEmpty() || RepairMark.in(progress) < repairedAtMs)
+        && uncommittedWithdrawals == 0
+        && !newest.busy
+        && !backlog.busy
+        && !exceptional.busy) {
+      progress = RepairMark.with(progress, repairedAtMs);
+      forgetDistrusted();
+      Positions inHand = Sweep.positionsOf(List.copyOf(exceptions)).plus(held.minus(quarantine));
+      taken = taken.minus(distrusted.minus(inHand));
+      ownThrough = fences.position();
+      distrusted = Positions.NONE;
+    }
+    return distrusted.isEmpty() && RepairMark.in(progress) == repairedAtMs;
+  }
+
+  /**
+   * Lets an external store leave quarantine without these sweeps, since its own fence hides their
+   * rows. Their confirmations must have been withdrawn first. It does nothing for a built-in store,
+   * which can be reseeded instead.
+   */
+  public void excuse(Positions positions) {
+    quarantine = quarantine.minus(excusable().intersect(positions));
+  }
+
+  private Positions excusable() {
+    return identity.store().kind() == StoreKind.EXTERNAL ? quarantine : Positions.NONE;
+  }
+
+  /** Says whether a repair is new to this data. If so, the caller must distrust everything. */
+  public boolean noteRepair(long atMs) {
+    boolean fresh = atMs > repairedAtMs;
+    repairedAtMs = Math.max(repairedAtMs, atMs);
+    return fresh;
+  }
+
+  public Positions quarantine() {
+    return quarantine;
+  }
+
+  /** Every position that is confirmed, or that a pass under way could confirm. */
+  public Positions everTaken() {
+    return taken.plus(RepairMark.without(progress)).plus(receipts.confirmed());
+  }
+
+  public Inspections inspections() {
+    return inspections;
+  }
+
+  /** Looks at fences that have just been appended. */
+  public void fetched(List<Fence> fresh) {
+    if (fresh.stream().anyMatch(fence -> identity.owns(fence.getSubject()))) {
+      ownThrough = fences.position();
+    }
+  }
+
+  public boolean quarantined() {
+    return !quarantine.isEmpty();
+  }
+
+  /** Fence log entries that this node has yet to deal with. */
+  public long backlog() {
+    return Positions.range(1, fences.position()).minus(progress).size();
+  }
+
+  public int exceptions() {
+    return exceptions.size();
+  }
+
+  /** Gives each idle lane whatever is due. */
+  public void advance(Directives directives) {
+    loop.checkOnLoop();
+    if (tools.budget().obey(directives, quarantined())) {
+      hurry();
+    }
+    inspections.obey(directives.getOtherSubjectsList());
+    receipts.flushProgress();
+    boolean waits = tools.budget().paused() || tools.counts().awaitsOpening();
+    if (halted || !retake() || receipts.congested() || (waits && !quarantined())) {
+      return;
+    }
+    if (beganEmpty) {
+      beganEmpty = false;
+      takeWhatNoRowPredates();
+    }
+    boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
+    if (taken.watermark() < (takeAll ? fences.position() : ownThrough)
+        && exceptions.size() < MAX_EXCEPTIONS) {
+      if (!newest.busy && !todo().isEmpty()) {
+        take(newest, todo().highest(NEWEST_BATCH));
+      }
+      if (!backlog.busy && todo().size() > NEWEST_BATCH) {
+        take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
+      }
+    }
+    if (!exceptional.busy && isDue(exceptions.peek())) {
+      List<Sweep> due = new ArrayList<>();
+      while (due.size() < EXCEPTION_BATCH && isDue(exceptions.peek())) {
+        due.add(exceptions.remove());
+      }
+      run(exceptional, due, Positions.NONE);
+    }
+    if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
+      save(List.of(), Inspections.Result.NONE, () -> {});
+    }
+  }
+
+  /**
+   * Sweeps no more, and runs {@code then} once the authority has every count, so that the next
+   * incarnation can go on from them.
+   */
+  public void stop(Runnable then) {
+    loop.checkOnLoop();
+    tools.budget().halt();
+    if (!tools.counts().allReported() || !receipts.fitsOneReceipt()) {
+      receipts.flush();
+      loop.schedule(WHILE_STOPPING, () -> stop(then));
+      return;
+    }
+    receipts.observe(
+        Observation.newBuilder()
+            .setStopped(CleanStop.newBuilder().setCountedFrom(tools.counts().countedFrom())),
+        then);
+  }
+
+  private long rideAlongNanos() {
+    return Math.max(RIDE_ALONG_NANOS, identity.store().shards() * RIDE_ALONG_NANOS_PER_SHARD);
+  }
+
+  /**
+   * The positions that no lane has taken yet. While sweeps are paused, only those that the
+   * quarantine waits for.
+   */
+  private Positions todo() {
+    Positions todo = Positions.range(1, fences.position()).minus(taken);
+    return tools.budget().paused() ? todo.intersect(quarantine) : todo;
+  }
+
+  private void hurry() {
+    List<Sweep> waiting = new ArrayList<>(exceptions);
+    exceptions.clear();
+    waiting.forEach(sweep -> sweep.dueAt = loop.nanos());
+    exceptions.addAll(waiting);
+  }
+
+  private boolean isDue(@Nullable Sweep sweep) {
+    return sweep != null && sweep.dueAt - loop.nanos() <= 0;
+  }
+
+  /**
+   * Confirms without a sweep the fences that the node held before it admitted anything. The store
+   * began empty, so each of its rows was judged by those fences.
+   */
+  private void takeWhatNoRowPredates() {
+    long through = Math.min(fences.position(), tools.drain().leastPosition());
+    take(backlog, todo().intersect(Positions.range(1, through)), Positions.NONE);
+    savedAt = loop.nanos() - rideAlongNanos();
+  }
+
+  private void take(Lane lane, Positions positions) {
+    take(lane, positions, positions);
+  }
+
+  private void take(Lane lane, Positions positions, Positions toSweep) {
+    lane.busy = true;
+    taken = taken.plus(positions);
+    takenAt = taken.watermark() < fences.position() ? takenAt : loop.nanos();
+    lane.worker.call(
+        () -> ownErasures(toSweep),
+        sweeps -> run(lane, sweeps, positions.minus(Sweep.positionsOf(sweeps))),
+        error -> {
+          throw new IllegalStateException("Cannot read or sync the fence log", error);
+        });
+  }
+
+  /**
+   * Finds this node's erasures among the positions. It syncs the node's fence log first, so that a
+   * tombstone that was acted on survives even the loss of the authority.
+   */
+  private List<Sweep> ownErasures(Positions positions) {
+    fences.sync();
+    return Sweep.owedBy(identity, fences, positions);
+  }
+
+  /**
+   * Runs a pass on a lane. The positions that need no sweep join the progress only when the pass
+   * ends, with the sweeps that lie between them. Alone they would make thousands of ranges, each a
+   * record on the authority.
+   */
+  private void run(Lane lane, List<Sweep> sweeps, Positions nothingToDo) {
+    lane.busy = true;
+    Runnable idle =
+        () -> {
+          lane.busy = false;
+          changed.run();
+        };
+    Consumer<Inspections.Result> settle =
+        found -> {
+          progress = progress.plus(nothingToDo);
+          unsaved = unsaved.plus(nothingToDo);
+          quarantine = quarantine.minus(nothingToDo);
+          settle(sweeps, found, idle);
+        };
+    if (sweeps.isEmpty()) {
+      settle.accept(Inspections.Result.NONE);
+    } else {
+      Runnable inspect = () -> inspections.inspect(sweeps, lane.worker, progress, settle);
+      new SweepPass(tools, receipts, lane.worker, sweeps, () -> progress, inspect).start();
+    }
+  }
+
+  private void settle(List<Sweep> sweeps, Inspections.Result found, Runnable then) {
+    loop.checkOnLoop();
+    retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
+    List<Sweep> verified = sweeps.stream().filter(Sweep::verifiable).toList();
+    if (verified.isEmpty()) {
+      found.report(then);
+    } else {
+      save(verified, found, then);
+    }
+  }
+
+  private void save(List<Sweep> verified, Inspections.Result found, Runnable then) {
+    Positions swept = Sweep.positionsOf(verified);
+    Positions riders = unsaved;
+    unsaved = Positions.NONE;
+    savedAt = loop.nanos();
+    progress = progress.plus(swept);
+    Positions saving = progress;
+    tools
+        .commitWorker()
+        .run(
+            () -> tools.engine().commit(saving),
+            () -> {
+              receipts.verified(swept.plus(riders).minus(held).minus(distrusted));
+              found.report(
+                  () -> {
+                    // The quarantine ends only after the report, since the restore may have brought
+                    // back kept rows that the authority must hear of.
+                    quarantine = quarantine.minus(swept);
+                    receipts.flush();
+                    then.run();
+                  });
+            },
+            error -> {
+              unsaved = unsaved.plus(riders);
+              verified.forEach(sweep -> sweep.error = "Progress could not be saved: " + error);
+              retryLater(verified);
+              then.run();
+            });
+  }
+
+  /** A huge subject goes to the back of the line, and a failing one backs off as well. */
+  private void retryLater(List<Sweep> sweeps) {
+    Sweep worthLogging = null;
+    List<Sweep> stuck = new ArrayList<>();
+    for (Sweep sweep : sweeps) {
+      sweep.dueAt = loop.nanos();
+      if (sweep.error != null) {
+        Duration backoff =
+            FIRST_BACKOFF.multipliedBy(1L << Math.min(sweep.failures, MAX_DOUBLINGS));
+        sweep.dueAt += backoff.toNanos();
+        receipts.failed(sweep.position, sweep.error, loop.epochMillis() + backoff.toMillis());
+        worthLogging = Integer.bitCount(++sweep.failures) == 1 ? sweep : worthLogging;
+      }
+      (isStuck(sweep) ? stuck : exceptions).add(sweep);
+    }
+    if (!stuck.isEmpty()) {
+      withdraw(stuck);
+    }
+    if (worthLogging != null) {
+      LOG.warn(
+          "Erasure {} has failed {} times: {}",
+          worthLogging.position,
+          worthLogging.failures,
+          worthLogging.error);
+    }
+    if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
+      receipts.flush();
+    }
+  }
+
+  private boolean isStuck(Sweep sweep) {
+    return sweep.error != null
+        && sweep.failures >= STUCK_AFTER_FAILURES
+        && (excusable().contains(sweep.position) || receipts.confirmed().contains(sweep.position));
+  }
+
+  /**
+   * Withdraws the confirmations of stuck erasures, which become partial again. The fence still
+   * hides their rows. They are not retried until the withdrawal is committed, or a new confirmation
+   * could overtake it.
+   */
+  private void withdraw(List<Sweep> stuck) {
+    Positions positions = Sweep.positionsOf(stuck);
+    uncommittedWithdrawals++;
+    receipts.observe(
+        Observation.newBuilder().setStuck(positions.toMessage()),
+        () -> {
+          uncommittedWithdrawals--;
+          excuse(halted ? Positions.NONE : positions);
+          exceptions.addAll(stuck);
+        });
+  }
+}

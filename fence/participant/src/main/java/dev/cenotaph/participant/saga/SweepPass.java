@@ -1,0 +1,197 @@
+package dev.cenotaph.participant.saga;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.gate.Drain;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * One pass over some erasures: drain, sweep, make durable, verify. Gate loop only.
+ *
+ * <p>It ends with each {@link Sweep} verified at zero rows, or with rows still to remove, or with
+ * an error. A call that fails is halved and repeated, so that one bad subject fails alone.
+ */
+public final class SweepPass {
+  private static final int SUBJECTS_PER_SWEEP = 512;
+  private static final int SUBJECTS_PER_COUNT = 16_384;
+  private static final int ROWS_PER_SWEEP = 16_384;
+  private static final int LEAST_ROWS_PER_SUBJECT = 128;
+  private static final Duration WHILE_COUNTING = Duration.ofMillis(5);
+
+  /** What every pass works with. */
+  public record Tools(
+      Engine engine,
+      Worker engineWorker,
+      Worker commitWorker,
+      Verifier verifier,
+      Surveyor surveyor,
+      Drain drain,
+      SweepBudget budget,
+      SweepCounts counts) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
+  private record Swept(long[] removed, long nanos, long atMs) {}
+
+  private final Tools tools;
+  private final Receipts receipts;
+  private final Worker verifyWorker;
+  private final Loop loop;
+  private final List<Sweep> sweeps;
+  private final Supplier<Positions> progress;
+  private final Runnable finished;
+  private final Deque<List<Sweep>> parts = new ArrayDeque<>();
+
+  SweepPass(
+      Tools tools,
+      Receipts receipts,
+      Worker verifyWorker,
+      List<Sweep> sweeps,
+      Supplier<Positions> progress,
+      Runnable finished) {
+    this.tools = tools;
+    this.receipts = receipts;
+    this.verifyWorker = verifyWorker;
+    this.sweeps = sweeps;
+    this.progress = progress;
+    this.finished = finished;
+    loop = verifyWorker.home();
+  }
+
+  void start() {
+    long newest = 0;
+    for (Sweep sweep : sweeps) {
+      sweep.again =
+          progress.get().contains(sweep.position) && receipts.confirmed().contains(sweep.position);
+      sweep.claimsDone = false;
+      sweep.error = null;
+      newest = Math.max(newest, sweep.position);
+    }
+    parts.addAll(Lists.partition(sweeps, SUBJECTS_PER_SWEEP));
+    tools.drain.after(newest, this::sweepNext);
+  }
+
+  private void sweepNext() {
+    loop.checkOnLoop();
+    if (parts.isEmpty()) {
+      makeDurable();
+      return;
+    }
+    Duration delay = tools.budget.delay();
+    if (!delay.isZero()) {
+      loop.schedule(delay, this::sweepNext);
+      return;
+    }
+    if (parts.element().stream().anyMatch(sweep -> sweep.counting)) {
+      loop.schedule(WHILE_COUNTING, this::sweepNext);
+      return;
+    }
+    List<Sweep> part = parts.remove();
+    int limit =
+        tools.budget.rowsEach(
+            Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size()), part.size());
+    tools.counts.sweeping();
+    tools.engineWorker.call(
+        () -> {
+          // No sweep runs during a fault. It could delete the only rows that link an unclassified
+          // table to the subject, or feed a copy of the data.
+          long atMs = tools.surveyor.requireSound().getNowMs();
+          long began = loop.nanos();
+          long[] removed = checked(tools.engine.sweep(targets(part), limit), part);
+          return new Swept(removed, loop.nanos() - began, atMs);
+        },
+        swept -> {
+          long[] removed = swept.removed;
+          tools.budget.removed(LongStream.of(removed).sum());
+          for (int i = 0; i < removed.length; i++) {
+            part.get(i).claimsDone = removed[i] < limit;
+            part.get(i).sweptAtMs = swept.atMs;
+          }
+          tools.counts.swept(part, removed, receipts);
+          if (!part.stream().allMatch(Sweep::verifiable)) {
+            loop.schedule(tools.budget.restAfterChunk(swept.nanos), this::sweepNext);
+          } else if (parts.isEmpty()) {
+            sweepNext();
+          } else {
+            loop.schedule(tools.budget.restAfter(swept.nanos), this::sweepNext);
+          }
+        },
+        error -> {
+          tools.counts.failed(part);
+          halve(part, "The sweep failed: " + Receipts.describe(error));
+          sweepNext();
+        });
+  }
+
+  private void makeDurable() {
+    List<Sweep> swept = sweeps.stream().filter(Sweep::verifiable).toList();
+    if (swept.isEmpty()) {
+      finished.run();
+      return;
+    }
+    Positions soFar = progress.get();
+    tools.commitWorker.run(
+        () -> tools.engine.commit(soFar),
+        () -> {
+          parts.addAll(Lists.partition(swept, SUBJECTS_PER_COUNT));
+          verifyNext();
+        },
+        error -> {
+          swept.forEach(sweep -> sweep.error = "The sweep could not be saved: " + error);
+          finished.run();
+        });
+  }
+
+  private void verifyNext() {
+    loop.checkOnLoop();
+    List<Sweep> part = parts.poll();
+    if (part == null) {
+      finished.run();
+      return;
+    }
+    verifyWorker.call(
+        () -> checked(tools.verifier.count(targets(part)), part),
+        rows -> {
+          for (int i = 0; i < rows.length; i++) {
+            if (rows[i] != 0) {
+              part.get(i).error = "The verifier found " + rows[i] + " rows after the sweep";
+            }
+          }
+          verifyNext();
+        },
+        error -> {
+          halve(part, "The check failed: " + error);
+          verifyNext();
+        });
+  }
+
+  /** Reads the fences now, on the thread that is about to act on them. */
+  static List<Target> targets(List<Sweep> part) {
+    return part.stream().map(sweep -> new Target(sweep.subject, sweep.deadThrough())).toList();
+  }
+
+  private void halve(List<Sweep> part, String error) {
+    if (part.size() == 1) {
+      part.get(0).error = error;
+    } else {
+      parts.addFirst(part.subList(part.size() / 2, part.size()));
+      parts.addFirst(part.subList(0, part.size() / 2));
+    }
+  }
+
+  static long[] checked(long[] answers, List<Sweep> part) {
+    if (answers.length != part.size()) {
+      throw new IllegalStateException(answers.length + " answers for " + part.size() + " targets");
+    }
+    return answers;
+  }
+}
