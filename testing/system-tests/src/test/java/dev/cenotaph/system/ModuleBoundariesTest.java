@@ -90,7 +90,7 @@ class ModuleBoundariesTest {
         .or()
         .resideInAnyPackage(PARTICIPANT_INTERNALS)
         .and()
-        .haveNameNotMatching(".*\\.(LiveParticipant|GrpcAuthorityLink)(\\$.*)?")
+        .haveNameNotMatching(".*\\.(LiveParticipant|LiveSpool)(\\$.*)?")
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.resideInAnyPackage("io.grpc..", "java.nio.file..", "java.net..")
