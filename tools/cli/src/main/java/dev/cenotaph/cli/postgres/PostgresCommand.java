@@ -3,7 +3,9 @@ package dev.cenotaph.cli.postgres;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.http.NodeProcess;
 import dev.cenotaph.postgres.Attachment;
+import dev.cenotaph.postgres.Discovery;
 import dev.cenotaph.postgres.Doctor;
+import dev.cenotaph.postgres.Draft;
 import dev.cenotaph.postgres.PostgresConfig;
 import dev.cenotaph.postgres.PostgresStore;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Spec;
       "      \"via\": {\"table\": \"public.accounts\", \"on\": {\"account_id\": \"id\"}}}],",
       "   \"impersonal\": [\"public.currencies\", \"reference.*\"]}",
       "%nExamples:",
+      "  cenotaph postgres discover jdbc:postgresql://db/bank --root customers:id > bank.json",
       "  cenotaph postgres plan bank.json",
       "  cenotaph postgres attach bank.json",
       "  cenotaph postgres agent bank.json run/nodes/bank-0/node.json"
@@ -36,6 +39,33 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the field.
 public final class PostgresCommand {
   @Spec CommandSpec spec;
+
+  @Command(
+      description = "Print a draft of the file, from the catalogue. Changes nothing.",
+      footer = {
+        "%nIts guesses go to standard error. A table that it cannot place is in neither",
+        "list, so attach refuses the file until you have placed it.",
+        "%nExamples:",
+        "  cenotaph postgres discover jdbc:postgresql://db/bank --root customers:id > bank.json"
+      })
+  void discover(
+      @Parameters(paramLabel = "URL") String url,
+      @Option(
+              names = "--root",
+              required = true,
+              paramLabel = "TABLE:COLUMN",
+              description = "The subjects' table, and its column of their ids. May be repeated.")
+          List<String> roots)
+      throws IOException {
+    Draft draft = Discovery.draft(url, roots);
+    out().println(draft.json());
+    PrintWriter err = spec.commandLine().getErr();
+    draft.notes().forEach(note -> err.println("check: " + note + "."));
+    draft.undecided().forEach((table, why) -> err.println("undecided: " + table + " " + why + "."));
+    if (!draft.undecided().isEmpty()) {
+      err.println("Add each undecided table to \"tables\" or \"impersonal\" before you attach.");
+    }
+  }
 
   @Command(
       description = "Print the SQL that attach would run. Changes nothing.",
@@ -53,7 +83,8 @@ public final class PostgresCommand {
     new Attachment(config).attach();
     out().println("Attached. The tables are closed while no agent runs.");
     if (report(config).stream().anyMatch(Doctor.Finding::broken)) {
-      throw new Failure(Failure.Kind.FAILED, "No erasure completes until the fence is whole.");
+      throw new Failure(
+          Failure.Kind.FAILED, "No erasure completes until what is broken is mended.");
     }
   }
 
