@@ -61,11 +61,16 @@ final class AttachScript {
 
             """);
     sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));
+    if (format > 1) {
+      // No agent may have seen the fault that this mends.
+      script.append(Surveyor.NOTE_REPAIR + " AND " + Faults.MAY_HOLD_ERASED_ROWS + ";\n");
+    }
     script.append(
         """
         SELECT cenotaph_private.unguard_all();
         DELETE FROM cenotaph.attached;
         DELETE FROM cenotaph.impersonal;
+        DELETE FROM cenotaph.accepted;
         CREATE SCHEMA cenotaph_rules;
 
         """);
@@ -73,6 +78,9 @@ final class AttachScript {
       script.append(
           "INSERT INTO cenotaph.impersonal VALUES (%s, %s);\n"
               .formatted(Quote.text(table.schema()), Quote.text(table.name())));
+    }
+    for (String name : config.accept()) {
+      script.append("INSERT INTO cenotaph.accepted VALUES (%s);\n".formatted(Quote.text(name)));
     }
     for (PersonalTable table : schema.tables) {
       script.append(new FenceScript(schema, table, sql.holds(NAMED_BY_A_TRIGGER, table.oid)).sql());
@@ -119,12 +127,7 @@ final class AttachScript {
         && (was == null
             || was.oid() != table.oid
             || !was.rule().listed().equals(table.rule.listed()))) {
-      script.append(
-          """
-          UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms())
-          WHERE position > 0 AND %s;
-          """
-              .formatted(ifItHasRows));
+      script.append(Surveyor.NOTE_REPAIR + " AND " + ifItHasRows + ";\n");
     }
     return script.toString();
   }
@@ -177,7 +180,10 @@ final class AttachScript {
   private void requireClassified(Schema schema, List<Impersonal> impersonal) throws SQLException {
     List<String> left =
         Unclassified.tables(
-            sql, schema.tables.stream().map(table -> table.oid).toList(), impersonal);
+                sql, schema.tables.stream().map(table -> table.oid).toList(), impersonal)
+            .stream()
+            .map(Unclassified::label)
+            .toList();
     int more = left.size() - NAMES_IN_AN_ERROR;
     checkArgument(
         left.isEmpty(),

@@ -8,13 +8,13 @@ import java.util.List;
 
 /** Names whatever would break the fence or weaken the promise. */
 public final class Doctor {
-  private static final String FAULTS = Sql.resource("faults.sql");
   private static final String WARNINGS = Sql.resource("warnings.sql");
 
+  /** An agent's file may be older than the last attach, and name tables that are gone. */
   private static final String UNATTACHED =
       """
       SELECT name FROM unnest(?::text[]) name
-      WHERE NOT EXISTS (SELECT FROM cenotaph.member WHERE relation = to_regclass(name))""";
+      WHERE to_regclass(name) IS NOT NULL AND to_regclass(name) NOT IN (SELECT relation FROM cenotaph.member)""";
 
   /**
    * One thing to put right.
@@ -28,6 +28,7 @@ public final class Doctor {
   }
 
   private final PostgresConfig config;
+  private final CatalogCache<List<StoreFault>> fence = new CatalogCache<>();
 
   public Doctor(PostgresConfig config) {
     this.config = config;
@@ -41,15 +42,19 @@ public final class Doctor {
               sql -> {
                 Attachment.requireAttached(sql);
                 sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
-                List<Finding> found = faults(sql);
-                if (found.isEmpty()) {
+                List<Finding> found = new ArrayList<>();
+                for (StoreFault fault : storeFaults(sql)) {
+                  String problem = fault.getDetail().substring(fault.getName().length() + 1);
+                  found.add(new Finding(true, fault.getName(), problem));
+                }
+                if (Faults.ofTheFence(sql).isEmpty()) {
                   Schema schema = Schema.read(sql);
-                  found.addAll(cycles(schema));
                   for (String table : Unnameable.search(sql, schema)) {
                     found.add(new Finding(false, table, Unnameable.PROBLEM));
                   }
+                  found.addAll(changedRules(sql));
+                  found.addAll(cycles(schema));
                 }
-                found.addAll(0, unclassified(sql));
                 found.addAll(
                     sql.list(
                         WARNINGS, row -> new Finding(false, row.getString(1), row.getString(2))));
@@ -60,39 +65,53 @@ public final class Doctor {
       } catch (IOException e) {
         findings.add(0, new Finding(true, "cenotaph_link", linkProblem(e)));
       }
-      findings.removeIf(finding -> !finding.broken && config.accepts(finding.object));
+      findings.removeIf(finding -> !finding.broken && config.accept().contains(finding.object));
       return findings;
     }
   }
 
   void requireIntact(Sql sql) throws SQLException, IOException {
-    List<Finding> faults = faults(sql);
+    List<StoreFault> faults = fence.get(sql, Faults::ofTheFence);
     if (!faults.isEmpty()) {
-      throw new IOException("The fence is broken: " + faults.get(0).text());
+      throw new IOException("The fence is broken: " + faults.get(0).getDetail());
     }
   }
 
-  /** The broken findings, as the node reports them. */
+  /** The broken findings that the catalogue shows, as the node reports them. */
   List<StoreFault> storeFaults(Sql sql) throws SQLException {
-    List<StoreFault> faults = new ArrayList<>();
-    for (Finding fault : faults(sql)) {
-      faults.add(
-          storeFault(StoreFault.Kind.BROKEN_FENCE, fault).setMayHoldErasedRows(true).build());
-    }
-    for (Finding table : unclassified(sql)) {
-      faults.add(storeFault(StoreFault.Kind.UNCLASSIFIED_TABLE, table).build());
+    List<StoreFault> faults = new ArrayList<>(Faults.all(sql));
+    Object listed =
+        config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new);
+    for (String table : sql.texts(UNATTACHED, listed)) {
+      if (faults.stream().noneMatch(fault -> fault.getName().equals(table))) {
+        String problem =
+            "is listed, but not attached; attach again, or restart the agent with the attached file";
+        faults.add(Faults.of(StoreFault.Kind.UNCLASSIFIED_TABLE, table, problem, false));
+      }
     }
     return faults;
   }
 
-  private static StoreFault.Builder storeFault(StoreFault.Kind kind, Finding finding) {
-    return StoreFault.newBuilder().setKind(kind).setName(finding.object).setDetail(finding.text());
-  }
-
-  private static List<Finding> unclassified(Sql sql) throws SQLException {
-    return Unclassified.tables(sql).stream()
-        .map(table -> new Finding(true, table, Unclassified.PROBLEM))
-        .toList();
+  /** Erasures follow the attached rules, and their certificates say so. */
+  private List<Finding> changedRules(Sql sql) throws SQLException {
+    List<Schema.Entry> attached = Schema.entries(sql);
+    List<Rule> rules = attached.stream().map(Schema.Entry::rule).toList();
+    try {
+      return new RuleChoice(sql, attached, Integer.MAX_VALUE / 2)
+          .schema(config.tables()).tables.stream()
+              .filter(
+                  table ->
+                      rules.stream().noneMatch(rule -> rule.listed().equals(table.rule.listed())))
+              .map(
+                  table ->
+                      new Finding(
+                          false,
+                          table.name,
+                          "has a rule in the file that is not in force; attach again"))
+              .toList();
+    } catch (IllegalArgumentException e) {
+      return List.of(new Finding(false, "The file", "could not be attached: " + e.getMessage()));
+    }
   }
 
   static List<String> tryLink(Sql sql) throws SQLException {
@@ -104,18 +123,6 @@ public final class Doctor {
         + " the role cenotaph_DATABASEOID in from there by password. If it asks for none, an agent that"
         + " is no superuser needs EXECUTE on dblink_connect_u. "
         + cause.getMessage();
-  }
-
-  private List<Finding> faults(Sql sql) throws SQLException {
-    List<Finding> faults =
-        sql.list(FAULTS, row -> new Finding(true, row.getString(1), row.getString(2)));
-    faults.addAll(
-        sql.list(
-            UNATTACHED,
-            row -> new Finding(true, row.getString(1), "is listed, but not attached; attach again"),
-            (Object)
-                config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new)));
-    return faults;
   }
 
   private static List<Finding> cycles(Schema schema) {

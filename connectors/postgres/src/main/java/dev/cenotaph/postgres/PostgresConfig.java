@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static com.fasterxml.jackson.annotation.JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -20,7 +21,7 @@ import org.postgresql.Driver;
  * @param url a JDBC URL, straight to the primary and not through a pooler
  * @param tables those whose rows belong to subjects
  * @param impersonal all the others, each as SCHEMA.TABLE or SCHEMA.*
- * @param accept tables and roles whose warnings the team has read and accepts
+ * @param accept the objects that the team vouches for, each named as the doctor names it
  * @param purgeByRewriting lets a purge rewrite the tables, which locks each one meanwhile
  */
 public record PostgresConfig(
@@ -94,14 +95,16 @@ public record PostgresConfig(
     tables = given(tables, "tables");
     checkArgument(!tables.isEmpty(), "tables must list at least one table");
     impersonal = given(impersonal, "impersonal");
+    accept = accept == null ? List.of() : given(accept.stream().distinct().toList(), "accept");
   }
 
   public static PostgresConfig read(Path file) {
     return Json.read(file, PostgresConfig.class);
   }
 
-  boolean accepts(String object) {
-    return accept != null && accept.contains(object);
+  @Override
+  public List<String> accept() {
+    return requireNonNull(accept);
   }
 
   private static <T> List<T> given(@Nullable List<T> list, String field) {

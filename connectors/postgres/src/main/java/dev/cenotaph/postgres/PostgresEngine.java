@@ -62,7 +62,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.link("fences");
-    sweeps = new Sweeps(link, config);
+    sweeps = new Sweeps(link);
   }
 
   Sweeps sweeps() {

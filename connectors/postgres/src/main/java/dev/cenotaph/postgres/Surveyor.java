@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Comparator;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,14 +16,26 @@ final class Surveyor {
 
   private static final String IMPERSONAL =
       """
-      SELECT DISTINCT c.oid::regclass::text COLLATE "C" FROM cenotaph.impersonal i
-      JOIN pg_namespace n ON nspname = i.schema JOIN pg_class c ON relnamespace = n.oid AND i.name IN (relname, '*')
+      SELECT c.oid::regclass::text COLLATE "C" FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind IN ('r', 'p', 'f', 'm') AND NOT relispartition
+        AND ((nspname, relname) IN (TABLE cenotaph.impersonal) OR (nspname, '*') IN (TABLE cenotaph.impersonal))
         AND c.oid NOT IN (SELECT relation FROM cenotaph.member) ORDER BY 1""";
+
+  /** Has every erasure verified again. */
+  static final String NOTE_REPAIR =
+      "UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms())"
+          + " WHERE position > 0";
+
+  private static final String NOTE_TAKEN_IN =
+      "WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING id) "
+          + NOTE_REPAIR
+          + " AND EXISTS (TABLE taken)";
 
   private final Database.Link link;
   private final Doctor doctor;
   private final Unnameable unnameable;
+  private final CatalogCache<List<String>> mended = new CatalogCache<>();
+  private final CatalogCache<Survey> catalog = new CatalogCache<>();
 
   Surveyor(Database.Link link, Doctor doctor, Unnameable unnameable) {
     this.link = link;
@@ -32,18 +45,32 @@ final class Surveyor {
 
   Survey survey() throws IOException {
     try {
-      link.transaction(sql -> sql.texts("SELECT cenotaph_private.mend()"));
+      link.transaction(sql -> mended.get(sql, same -> sql.texts("SELECT cenotaph_private.mend()")));
     } catch (IOException e) {
       LOG.warn("Cannot yet follow a change to the tables: {}", e.getMessage());
     }
+    link.transaction(
+        sql -> {
+          sql.run(NOTE_TAKEN_IN);
+          return true;
+        });
     return link.transaction(this::survey);
   }
 
-  private Survey survey(Sql sql) throws SQLException {
-    Survey.Builder survey =
-        sql.one(
-            "SELECT cenotaph.now_ms(), repaired_at_ms FROM cenotaph.state",
-            row -> Survey.newBuilder().setNowMs(row.getLong(1)).setRepairedAtMs(row.getLong(2)));
+  private Survey survey(Sql sql) throws SQLException, IOException {
+    Survey.Builder survey = catalog.get(sql, this::tablesAndFaults).toBuilder();
+    for (String table : unnameable.tables()) {
+      survey.addFaults(
+          Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table, Unnameable.PROBLEM, false));
+    }
+    // This comes last, so that a survey which misses a mended fault sees its repair.
+    return sql.one(
+        "SELECT cenotaph.now_ms(), repaired_at_ms FROM cenotaph.state",
+        row -> survey.setNowMs(row.getLong(1)).setRepairedAtMs(row.getLong(2)).build());
+  }
+
+  private Survey tablesAndFaults(Sql sql) throws SQLException {
+    Survey.Builder survey = Survey.newBuilder();
     Schema.entries(sql).stream()
         .map(entry -> covered(entry.rule().listed()))
         .sorted(Comparator.comparing(CoveredTable::getTable))
@@ -51,15 +78,7 @@ final class Surveyor {
     for (String table : sql.texts(IMPERSONAL)) {
       survey.addTablesBuilder().setTable(table).setRule(CoveredTable.Rule.IMPERSONAL);
     }
-    survey.addAllFaults(doctor.storeFaults(sql));
-    for (String table : unnameable.tables()) {
-      survey
-          .addFaultsBuilder()
-          .setKind(StoreFault.Kind.UNNAMEABLE_OWNER)
-          .setName(table)
-          .setDetail(table + " " + Unnameable.PROBLEM);
-    }
-    return survey.build();
+    return survey.addAllFaults(doctor.storeFaults(sql)).build();
   }
 
   private static CoveredTable covered(PostgresConfig.Listed table) {

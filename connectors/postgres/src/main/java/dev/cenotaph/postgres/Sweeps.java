@@ -20,7 +20,8 @@ final class Sweeps {
       SELECT format('%I.%I', schemaname, relname), n_tup_ins FROM pg_catalog.pg_stat_xact_user_tables
       WHERE (SELECT cenotaph_private.sweep_runs_triggers()
           OR EXISTS (SELECT FROM pg_catalog.pg_rewrite JOIN cenotaph.member ON relation = ev_class))
-        AND n_tup_ins > 0 AND schemaname <> 'cenotaph' AND relid NOT IN (SELECT relation FROM cenotaph.member)""";
+        AND n_tup_ins > 0 AND schemaname <> 'cenotaph' AND relid NOT IN (SELECT relation FROM cenotaph.member)
+        AND coalesce(pg_partition_root(relid), relid)::text NOT IN (TABLE cenotaph.accepted)""";
 
   private static final String AWAITS_ADOPTION =
       """
@@ -28,16 +29,14 @@ final class Sweeps {
         AND NOT EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = w.subject AND generation > through)""";
 
   private final Database.Link link;
-  private final PostgresConfig config;
 
   /**
    * Those whose last batch was full. Recording all their keys again for each would be quadratic.
    */
   private final Set<Target> underWay = new HashSet<>();
 
-  Sweeps(Database.Link link, PostgresConfig config) {
+  Sweeps(Database.Link link) {
     this.link = link;
-    this.config = config;
   }
 
   long[] sweep(List<Target> asked, int limit) throws IOException {
@@ -118,13 +117,12 @@ final class Sweeps {
     return inserted;
   }
 
-  private void requireNoCopies(Map<String, Long> before, Map<String, Long> after)
+  private static void requireNoCopies(Map<String, Long> before, Map<String, Long> after)
       throws IOException {
     for (var table : after.entrySet()) {
-      if (table.getValue() > before.getOrDefault(table.getKey(), 0L)
-          && !config.accepts(table.getKey())) {
+      if (table.getValue() > before.getOrDefault(table.getKey(), 0L)) {
         throw new IOException(
-            "A trigger or rule would add rows to %s, which no sweep reaches. List it in \"tables\", or in \"accept\" if those rows hold nothing personal"
+            "A trigger or rule would add rows to %s, which no sweep reaches. List it in \"tables\", or in \"accept\" if those rows hold nothing personal, and attach again"
                 .formatted(table.getKey()));
       }
     }

@@ -39,6 +39,13 @@ CREATE TABLE cenotaph.attached (
 -- A name of * stands for every table of the schema.
 CREATE TABLE cenotaph.impersonal (schema name, name name, PRIMARY KEY (schema, name));
 
+-- The file's "accept": what the team vouches for.
+CREATE TABLE cenotaph.accepted (name text PRIMARY KEY);
+
+-- Partitions that had rows before they were fenced. The agent moves this news to the state, because
+-- a team's long migration must not hold that row's lock.
+CREATE TABLE cenotaph.taken_in (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+
 -- Subject columns whose rows predate their generations. Until the agent has installed every fence,
 -- the rows of a reopened subject are taken for its new ones. A restored dump has another copy_id,
 -- because its rows may be older than the erasure.

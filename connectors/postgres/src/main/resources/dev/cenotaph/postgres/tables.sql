@@ -137,6 +137,7 @@ BEGIN
         SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence') LOOP
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
+    EXECUTE format('INSERT INTO cenotaph.taken_in SELECT FROM ONLY %s LIMIT 1', member.relation);
     PERFORM cenotaph_private.guard(member.relation, member.id);
   END LOOP;
   PERFORM cenotaph_private.hand_over(relation) FROM (

@@ -1,13 +1,27 @@
--- The tables that are neither personal nor impersonal. A partition or child goes with its parent.
-WITH RECURSIVE classified (oid) AS (
+-- The tables that are neither personal nor impersonal, and whether each came from a personal one.
+-- A partition or child goes with its parent.
+WITH RECURSIVE declared (schema, name) AS (SELECT * FROM unnest(?::name[], ?::name[])),
+-- A detached partition keeps the policy, and a copy of whole rows has the added columns. Only its own
+-- name makes such a table impersonal, or moving it to another schema would take it out of the promise.
+offshoot AS NOT MATERIALIZED (
+  SELECT polrelid AS oid FROM pg_policy WHERE polname = 'cenotaph_fence'
+  UNION ALL
+  SELECT attrelid FROM pg_attribute WHERE attname = 'cenotaph_generation'
+  UNION ALL
+  SELECT attrelid FROM pg_attribute WHERE attname = 'cenotaph_since'),
+classified (oid) AS (
   SELECT unnest(?::bigint[])::oid
   UNION
-  SELECT c.oid FROM unnest(?::text[], ?::text[]) i (schema, name)
-  JOIN pg_namespace n ON nspname = i.schema JOIN pg_class c ON relnamespace = n.oid AND i.name IN (relname, '*')
+  SELECT c.oid FROM declared JOIN pg_namespace n ON nspname = schema
+  JOIN pg_class c ON relnamespace = n.oid AND relname = name
+  UNION
+  SELECT c.oid FROM pg_class c WHERE relkind IN ('r', 'p', 'f', 'm')
+    AND relnamespace IN (SELECT n.oid FROM declared JOIN pg_namespace n ON nspname = schema AND name = '*')
+    AND NOT EXISTS (SELECT FROM offshoot o WHERE o.oid = c.oid OFFSET 0)
   UNION
   SELECT inhrelid FROM classified JOIN pg_inherits ON inhparent = oid)
-SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'p', 'f') AND NOT relispartition AND c.oid NOT IN (TABLE classified)
-  AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link',
-    'cenotaph_private')
+SELECT c.oid::regclass::text, EXISTS (SELECT FROM offshoot o WHERE o.oid = c.oid OFFSET 0)
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'p', 'f', 'm') AND NOT relispartition AND c.oid NOT IN (TABLE classified)
+  AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link', 'cenotaph_private')
 ORDER BY 1

@@ -1,4 +1,4 @@
--- What weakens the promise without breaking the fence.
+-- What costs time, or may surprise the team. What could make an answer wrong is in faults.sql or leaks.sql.
 WITH member AS (
   SELECT m.root, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
 -- The columns by which rows are looked up: subjects, and both sides of each join.
@@ -7,17 +7,7 @@ searched (root, columns) AS (
   UNION
   SELECT side.* FROM cenotaph.attached, jsonb_array_elements(rule #> '{listed,via}') via,
   LATERAL (SELECT array_agg(key) AS own, array_agg(value) AS other FROM jsonb_each_text(via -> 'on')) pair,
-  LATERAL (VALUES (relation, own), (to_regclass(via ->> 'table'), other)) side),
-outsider AS (
-  SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cenotaph', 'cenotaph_link',
-      'cenotaph_private', 'cenotaph_rules')
-    AND NOT relispartition AND c.oid NOT IN (SELECT oid FROM member))
--- The role that initdb made has the oid 10.
-SELECT rolname::text, 'bypasses row-level security, so it can read erased rows until they are swept'
-FROM pg_roles r WHERE (rolsuper OR rolbypassrls) AND rolname <> current_user AND r.oid <> 10
-  AND EXISTS (SELECT FROM member m WHERE has_any_column_privilege(r.oid, m.oid, 'SELECT'))
-UNION ALL
+  LATERAL (VALUES (relation, own), (to_regclass(via ->> 'table'), other)) side)
 SELECT oid::regclass::text, format('has no index on a column that leads to its owner, so all of it is '
   'read for each look-up; CREATE INDEX CONCURRENTLY ON %s (%I)', oid::regclass, columns[1])
 FROM member m JOIN searched USING (root) WHERE relkind = 'r' AND NOT EXISTS (
@@ -34,19 +24,6 @@ SELECT 'cenotaph', 'has no event trigger, so ENABLE ROW LEVEL SECURITY takes eff
   'have an administrator run SELECT cenotaph.watch_ddl()'
 WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph')
 UNION ALL
-SELECT DISTINCT v.oid::regclass::text, CASE v.relkind
-  WHEN 'm' THEN 'is a materialized view, whose copy of fenced rows is not swept'
-  ELSE 'reads fenced rows as an owner who bypasses row-level security; set security_invoker on it' END
-FROM member m JOIN pg_depend d ON d.refobjid = m.oid AND d.classid = 'pg_rewrite'::regclass
-JOIN pg_rewrite r ON r.oid = d.objid JOIN outsider v ON v.oid = r.ev_class
-JOIN pg_roles o ON o.oid = v.relowner
-WHERE v.relkind = 'm' OR (v.relkind = 'v' AND (o.rolsuper OR o.rolbypassrls) AND NOT EXISTS (
-  SELECT FROM pg_options_to_table(v.reloptions)
-  WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END))
-UNION ALL
-SELECT DISTINCT pubname::text, 'publishes fenced rows; each subscriber must be a store of its own'
-FROM pg_publication_tables WHERE format('%I.%I', schemaname, tablename)::regclass IN (SELECT oid FROM member)
-UNION ALL
 SELECT m.oid::regclass::text, 'has a restrictive policy of its own, which now binds its owner too'
 FROM member m WHERE EXISTS (
     SELECT FROM pg_policy WHERE polrelid = m.oid AND polname IN ('cenotaph_anyone', 'cenotaph_owner'))
@@ -54,7 +31,7 @@ FROM member m WHERE EXISTS (
 UNION ALL
 -- Bit 8 is DELETE.
 SELECT m.oid::regclass::text, 'has a trigger or rule on DELETE, which a sweep runs as the agent; '
-  'it must not keep the row, or copy it to a table that is not listed'
+  'the erasure stays partial if it keeps the row'
 FROM member m WHERE EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid AND ev_type = '4')
   OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 8 <> 0
     AND tgname !~ '^zzz_cen' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))

@@ -193,17 +193,16 @@ class SchemaTest extends AttachedBank {
   }
 
   @Test
-  void doctorWarnsOfWhatWeakensThePromise() throws Exception {
+  void doctorWarnsOfAMissingIndex() throws Exception {
     server.sql(
         """
-        GRANT SELECT ON notes TO loader; DROP INDEX notes_customer_idx;
-        CREATE SCHEMA reference; CREATE TABLE reference.rates (currency text);
-        CREATE MATERIALIZED VIEW totals AS SELECT customer, count(*) FROM payments GROUP BY 1""");
+        DROP INDEX notes_customer_idx;
+        CREATE SCHEMA reference; CREATE TABLE reference.rates (currency text)""");
 
     assertThat(new Doctor(config).examine())
         .noneMatch(Doctor.Finding::broken)
         .extracting(Doctor.Finding::object)
-        .containsExactlyInAnyOrder("loader", "public.notes", "public.totals");
+        .containsExactly("public.notes");
   }
 
   @Test
