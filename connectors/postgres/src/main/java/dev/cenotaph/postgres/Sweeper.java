@@ -147,10 +147,27 @@ final class Sweeper {
             KeyedHash.of(table.anonymizedKey("t")),
             Quote.text(table.anonymizedKind()),
             name,
-            claims.of(link, "t"),
+            claimsEndedWith(link),
             LockedRow.AT_PLACES),
         places);
     return places;
+  }
+
+  /**
+   * An owner who was erased earlier may still have a link that could not be cut. That claim ends
+   * with the last owner's, or it would hide the anonymized row.
+   */
+  private String claimsEndedWith(Link link) {
+    PersonalTable table = link.table();
+    StringBuilder ended = new StringBuilder("(" + claims.of(link, "t") + ")");
+    for (Link other : table.linksOtherThan(link)) {
+      if (other.cutBy().isEmpty()) {
+        ended.append(
+            " UNION ALL SELECT * FROM (%s) c WHERE NOT %s"
+                .formatted(claims.of(other, "t"), claims.anyLive(table.links, "t")));
+      }
+    }
+    return ended.toString();
   }
 
   private void delete(Link link) throws SQLException {

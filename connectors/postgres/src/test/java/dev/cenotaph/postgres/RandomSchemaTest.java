@@ -1,0 +1,270 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.OwnershipModel.Fate;
+import dev.cenotaph.postgres.OwnershipModel.Row;
+import dev.cenotaph.postgres.RandomSchema.Shape;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.Retained;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Erases every subject of a generated schema, a few at a time, and compares the database with a
+ * model at each step. {@code -Dpostgres.seeds=300} runs more, from {@code -Dpostgres.firstSeed}.
+ */
+@SuppressWarnings("NullAway.Init") // Set by the test.
+class RandomSchemaTest extends AttachedBank {
+  private static final int MOST_BATCHES = 500;
+
+  /** An anonymized row stayed hidden by the claim of an owner who had been erased earlier. */
+  private static final long[] ONCE_FAILED = {39, 53};
+
+  private Random random;
+  private RandomSchema schema;
+  private OwnershipModel model;
+
+  static LongStream seeds() {
+    long first = Long.getLong("postgres.firstSeed", 1);
+    LongStream asked = LongStream.range(first, first + Long.getLong("postgres.seeds", 4));
+    return LongStream.concat(asked, LongStream.of(ONCE_FAILED)).distinct();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void exactlyTheRightRowsChange(long seed) throws Exception {
+    // Random's own first draws are alike for neighbouring seeds.
+    random = new Random(new SplittableRandom(seed).nextLong());
+    schema = new RandomSchema(random);
+    model = new OwnershipModel(schema);
+    String tables = schema.sql();
+    try {
+      add(tables, schema.entries());
+      if (random.nextBoolean()) {
+        server.sql("ANALYZE " + Quote.list(schema.tables, table -> table.name));
+      }
+      // Compiling takes far longer than reading so few rows.
+      sql(app, "SET jit = off");
+      eraseEveryone();
+    } catch (AssertionError | Exception e) {
+      throw new AssertionError(
+          "Seed %d, with %s erased: %s%n%s%n%s"
+              .formatted(seed, model.erased, e, schema.entries(), tables),
+          e);
+    }
+  }
+
+  private void eraseEveryone() throws Exception {
+    List<Integer> live =
+        new ArrayList<>(IntStream.rangeClosed(1, RandomSchema.SUBJECTS).boxed().toList());
+    Collections.shuffle(live, random);
+    while (!live.isEmpty()) {
+      checkLiveSubjects(live);
+      checkPreview(live.get(0));
+      List<Integer> batch = live.subList(0, Math.min(live.size(), 1 + random.nextInt(2)));
+      for (int subject : batch) {
+        fence(schema.subject(subject), 2);
+        model.erased.add(subject);
+      }
+      checkVisibility();
+      checkLateWrites(model.rows(row -> !model.visible(row)));
+      if (!sweepAndCheck(List.copyOf(batch))) {
+        return;
+      }
+      batch.clear();
+    }
+    letKeptRowsFallDue();
+    if (sweepAndCheck(List.copyOf(model.erased))) {
+      assertThat(ids(row -> !model.owners(row).isEmpty())).as("rows with owners").isEmpty();
+    }
+  }
+
+  /** Returns false if the sweep is rightly blocked. */
+  private boolean sweepAndCheck(List<Integer> subjects) throws Exception {
+    store.engine().grant(() -> Duration.ofMinutes(1));
+    Map<Row, Fate> fates = model.fates();
+    List<Row> before = List.copyOf(model.rows);
+    List<Row> deleted = model.rows(row -> fates.get(row) == Fate.DELETED);
+    for (int subject : subjects) {
+      if (deleted.stream().anyMatch(row -> model.owners(row).equals(Set.of(subject)))) {
+        assertThat(count(schema.subject(subject))).as("rows of %s to sweep", subject).isPositive();
+      }
+    }
+    if (!model.sweep()) {
+      assertThatIOException().isThrownBy(() -> sweepAll(subjects)).withMessageContaining("_fkey");
+      checkValues(before.stream().filter(row -> fates.get(row) == Fate.UNTOUCHED).toList());
+      return false;
+    }
+    sweepAll(subjects);
+
+    assertThat(server.sql(idsInEveryTable()))
+        .as("stored rows")
+        .containsExactlyInAnyOrderElementsOf(ids(row -> true));
+    checkValues(model.rows);
+    checkVisibility();
+    for (int subject : subjects) {
+      checkWhatIsLeft(subject);
+    }
+    checkLateWrites(deleted);
+    checkUpdates();
+    return true;
+  }
+
+  private void sweepAll(List<Integer> subjects) throws IOException {
+    List<Target> targets = subjects.stream().map(each -> all(schema.subject(each))).toList();
+    int limit = List.of(1, 3, 1000).get(random.nextInt(3));
+    int batches = 0;
+    while (Arrays.stream(store.engine().sweep(targets, limit)).sum() > 0) {
+      assertThat(++batches).as("batches").isLessThan(MOST_BATCHES);
+    }
+  }
+
+  private void checkLiveSubjects(List<Integer> live) throws IOException {
+    for (int subject : live) {
+      List<String> owned = ids(row -> model.owners(row).contains(subject));
+      List<String> exported = new ArrayList<>();
+      for (var row : store.list(schema.subject(subject), "", 1000).getRowsList()) {
+        exported.add(Json.MAPPER.readTree(row.getValue().toStringUtf8()).get("id").asText());
+      }
+      assertThat(exported).as("export of %s", subject).containsExactlyInAnyOrderElementsOf(owned);
+      assertThat(count(schema.subject(subject))).as("count of %s", subject).isEqualTo(owned.size());
+    }
+  }
+
+  private void checkPreview(int subject) throws IOException {
+    model.erased.add(subject);
+    Map<Row, Fate> fates = model.fates();
+    model.erased.remove(subject);
+    Map<String, Long> previewed = new HashMap<>();
+    for (var table : store.verifier().preview(schema.subject(subject)).getTablesList()) {
+      previewed.put(table.getTable() + " " + Fate.DELETED, table.getDeleted());
+      previewed.put(table.getTable() + " " + Fate.ANONYMIZED, table.getAnonymized());
+      previewed.put(table.getTable() + " " + Fate.KEPT, table.getKept());
+      previewed.put(table.getTable() + " " + Fate.SHARED, table.getShared());
+    }
+    previewed.values().removeIf(rows -> rows == 0);
+    assertThat(previewed)
+        .as("preview of %s", subject)
+        .isEqualTo(
+            model.rows(row -> model.owners(row).contains(subject)).stream()
+                .collect(
+                    groupingBy(
+                        row -> "public." + row.table.name + " " + fates.get(row), counting())));
+  }
+
+  private void checkVisibility() throws SQLException {
+    assertThat(sql(app, idsInEveryTable()))
+        .as("rows that the app sees")
+        .containsExactlyInAnyOrderElementsOf(ids(model::visible));
+  }
+
+  private void checkValues(List<Row> rows) throws SQLException {
+    List<String> tests = new ArrayList<>(List.of("SELECT 0 WHERE false"));
+    for (Row row : rows) {
+      tests.add("SELECT id FROM %s WHERE %s".formatted(row.table.name, hasItsValues(row)));
+    }
+    assertThat(server.sql(String.join(" UNION ALL ", tests)))
+        .as("rows with the right values")
+        .containsExactlyInAnyOrderElementsOf(ids(rows::contains));
+  }
+
+  private String hasItsValues(Row row) {
+    return row.table.types.keySet().stream()
+        .map(c -> c + " IS NOT DISTINCT FROM " + schema.literal(row.table, c, row.values.get(c)))
+        .collect(joining(" AND "));
+  }
+
+  /** A kept row must be reported to its sole owner, and may be to one who shares it. */
+  private void checkWhatIsLeft(int subject) throws IOException {
+    String id = schema.subject(subject);
+    Map<Row, Fate> fates = model.fates();
+    Finding finding = inspect(id);
+    assertThat(finding.getRows()).as("rows of %s left", subject).isZero();
+    assertThat(patrol(id)).as("rows of %s that the patrol finds", subject).isEmpty();
+    Map<String, Long> retained =
+        finding.getRetainedList().stream().collect(toMap(Retained::getTable, Retained::getRows));
+    for (Shape table : schema.tables) {
+      List<Row> kept =
+          model.rows(
+              row ->
+                  row.table == table
+                      && fates.get(row) == Fate.KEPT
+                      && model.owners(row).contains(subject));
+      long sole = kept.stream().filter(row -> model.owners(row).size() == 1).count();
+      assertThat(retained.getOrDefault("public." + table.name, 0L))
+          .as("rows of %s kept in %s", subject, table.name)
+          .isBetween(sole, (long) kept.size());
+    }
+    assertThat(count(id))
+        .as("count of %s", subject)
+        .isEqualTo(retained.values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Each refusal waits to be audited, so only some of the rows are tried. */
+  private void checkLateWrites(List<Row> rows) {
+    List<Row> some = new ArrayList<>(rows);
+    Collections.shuffle(some, random);
+    for (Row row : some.subList(0, Math.min(some.size(), 6))) {
+      assertFails("CE001", app, schema.insert(row.table, row.values));
+    }
+  }
+
+  private void checkUpdates() throws SQLException {
+    for (Row row : model.rows(row -> model.visible(row) && model.deadPaths(row).isEmpty())) {
+      String update =
+          "UPDATE %s SET secret = '%2$d' WHERE id = %2$d RETURNING id"
+              .formatted(row.table.name, row.id());
+      if (row.anonymized) {
+        assertFails("CE001", app, update);
+      } else {
+        assertThat(sql(app, update)).as(update).hasSize(1);
+      }
+    }
+  }
+
+  private void letKeptRowsFallDue() throws SQLException {
+    for (Shape table : schema.tables) {
+      String update =
+          "UPDATE %s SET at = %s"
+              .formatted(table.name, schema.literal(table, "at", RandomSchema.LONG_AGO));
+      server.sql(
+          "SELECT cenotaph_private.quietly(id, $$%s$$) FROM cenotaph.attached WHERE relation = '%s'::regclass"
+              .formatted(update, table.name));
+    }
+    model.rows.forEach(row -> row.values.put("at", RandomSchema.LONG_AGO));
+  }
+
+  private String idsInEveryTable() {
+    return schema.tables.stream()
+        .map(table -> "SELECT id FROM " + table.name)
+        .collect(joining(" UNION ALL "));
+  }
+
+  private List<String> ids(Predicate<Row> which) {
+    return model.rows(which).stream().map(row -> Integer.toString(row.id())).toList();
+  }
+}
