@@ -12,7 +12,7 @@ fi
 unset "${!PG@}"
 export PGHOST=127.0.0.1 PGPORT=${PORT:-7600} PGUSER=postgres PGDATABASE=bank
 work=$(mktemp -d)
-agent=
+agents=()
 mkdir "$work/server"
 as=()
 if ((EUID == 0)); then # PostgreSQL does not run as root.
@@ -25,7 +25,7 @@ server() { (cd "$work/server" && "${as[@]}" "$programs/$1" "${@:2}" >/dev/null);
 sql() { "$programs/psql" -XqAt -v ON_ERROR_STOP=1 -v VERBOSITY=verbose "$@"; }
 
 clean_up() {
-  [[ -z $agent ]] || stop_agent
+  stop_agents
   [[ ! -f $work/cluster/cluster.json ]] || "$cenotaph" down --dir "$work/cluster" >/dev/null
   [[ ! -f $work/server/data/postmaster.pid ]] || server pg_ctl -D data -m immediate stop
   rm -rf "$work"
@@ -38,13 +38,17 @@ start_server() {
   server initdb -D data -U postgres -A trust -E UTF8 --locale=C -N
   printf '%s\n' "listen_addresses = '127.0.0.1'" "unix_socket_directories = ''" "$@" \
     >>"$work/server/data/postgresql.conf"
+  # As on a stock server, the role that records refusals needs its password.
+  printf 'host all %s 127.0.0.1/32 %s\n' postgres,ledger,cenotaph,app trust all scram-sha-256 \
+    >"$work/server/data/pg_hba.conf"
   server pg_ctl -D data -l log start
   server createdb bank
   server createuser app
 }
 
+# Its argument, if any, is more of the store's JSON.
 start_cluster() {
-  echo '{"stores": [{"name": "bank", "kind": "external"}]}' >"$work/topology.json"
+  echo "{\"stores\": [{\"name\": \"bank\", \"kind\": \"external\"${1:+, $1}}]}" >"$work/topology.json"
   "$cenotaph" up --dir "$work/cluster" --topology "$work/topology.json" --base-port $((PGPORT + 1))
 }
 
@@ -54,17 +58,20 @@ describe() {
     >"$work/bank.json"
 }
 
+# start_agent [NODE]
 start_agent() {
-  "$cenotaph" postgres agent "$work/bank.json" "$work/cluster/nodes/bank-0/node.json" \
+  "$cenotaph" postgres agent "$work/bank.json" "$work/cluster/nodes/${1:-bank-0}/node.json" \
     >>"$work/agent.log" 2>&1 &
-  agent=$!
+  agents+=($!)
   await_open
 }
 
-stop_agent() {
-  kill "$agent" 2>/dev/null || true
-  wait "$agent" || true
-  agent=
+stop_agents() {
+  for agent in "${agents[@]}"; do
+    kill "$agent" 2>/dev/null || true
+    wait "$agent" 2>/dev/null || true
+  done
+  agents=()
 }
 
 await_open() {
