@@ -58,9 +58,13 @@ BEGIN
     IF pg_try_advisory_xact_lock(lock::integer, 0) THEN
       RETURN;
     END IF;
-    PERFORM pg_terminate_backend(pid) FROM pg_locks
-    WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (lock, 0::oid, 2) AND granted
-      AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+    BEGIN
+      PERFORM pg_terminate_backend(pid) FROM pg_locks
+      WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (lock, 0::oid, 2) AND granted
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+    EXCEPTION WHEN insufficient_privilege THEN
+      -- The earlier agent was a superuser, so this one can only wait for its transaction to end.
+    END;
     PERFORM pg_sleep(0.005);
   END LOOP;
   RAISE 'an earlier agent still has a transaction open';
