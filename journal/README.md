@@ -92,6 +92,7 @@ describes the product as it is.
 - [What the first fault runs found](fault-runs.md)
 - [Reading the code against its libraries](library-review.md)
 - [A folder that later releases must open](kept-folder.md)
+- [Checking the API against the release, and one failover](api-compatibility.md)
 
 ## Measurements
 

@@ -9,7 +9,7 @@ code and gRPC 1.85.1's source were not opened: those rows rest on their document
 |---|---|---|---|---|
 | Ratis | A torn last entry is ignored | Only at the end of the file. Segments are filled with zeros ahead, so a tear is a checksum error, and the node never starts again. A recovery refused that disk too. | `CrashedLogTest` | `Segments.mend` cuts the open segment |
 | Ratis | A log that ends before its snapshot is dropped | It keeps the open segment. After a crash between a snapshot's arrival and the purge, every append fails with "gap between entries", for good. | `CrashedLogTest` | `Segments.mend` drops it |
-| Ratis | An acknowledged entry is synced | A repeated entry is acknowledged while the first copy waits for the disk. A 409's event could then be synced on the leader alone. Fences were safe, since a member applies only what it has synced. | `RepeatedAppendTest` | `RaftDoor` holds the reply |
+| Ratis | An acknowledged entry is synced | A repeated entry is acknowledged while the first copy waits for the disk. A 409's event could then be synced on the leader alone. Fences were safe, since a member applies only what it has synced. | `RepeatedAppendTest` | `RaftPortGuard` holds the reply |
 | Ratis | The same, after a kill | At a start, all that is in the page cache counts as synced | Source | `Segments.mend` syncs it |
 | Ratis | Replies are sent on gRPC's threads | A deposed leader sends one on its interrupted appender thread. Our folder sync failed with `ClosedByInterruptException`, and the node halted. | By chance, in `DeployedRecoveryTest` on a busy machine | `DurableFiles.sync` cannot be interrupted |
 | Ratis | New entries wake the appender | A signal just before its wait is lost, which costs up to 150 ms | Source | `Appender` keeps the signal |

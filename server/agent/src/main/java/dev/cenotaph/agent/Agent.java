@@ -73,7 +73,7 @@ public final class Agent {
   private final TakeoverTimer takeover;
   private final ExternalStore.Opener opener;
   private final AtomicReference<Participant> newest = new AtomicReference<>();
-  private volatile @Nullable AgentIncarnation session;
+  private volatile @Nullable AgentIncarnation incarnation;
   private volatile String trouble = "it is starting";
   private volatile boolean standingBy;
 
@@ -142,12 +142,12 @@ public final class Agent {
   }
 
   private boolean serving() {
-    AgentIncarnation now = session;
+    AgentIncarnation now = incarnation;
     return now != null && now.serving();
   }
 
   private AgentIncarnation current() {
-    AgentIncarnation now = session;
+    AgentIncarnation now = incarnation;
     if (now == null) {
       throw new GateClosedException(
           GateClosedException.Kind.UNVERIFIED,
@@ -218,7 +218,7 @@ public final class Agent {
   }
 
   private void watch(AgentIncarnation opened) throws IOException, InterruptedException {
-    session = opened;
+    incarnation = opened;
     trouble = "it is starting";
     node.meters().counter("cenotaph.agent.incarnations").increment();
     try {
@@ -242,7 +242,7 @@ public final class Agent {
           "the other agent is in charge of a different server; this one will not take over until"
               + " it sees that agent's heartbeat");
     } finally {
-      session = null;
+      incarnation = null;
     }
   }
 

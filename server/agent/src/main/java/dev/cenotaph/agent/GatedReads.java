@@ -42,18 +42,18 @@ final class GatedReads implements Closeable {
   }
 
   private final Identity identity;
-  private final Supplier<AgentIncarnation> session;
+  private final Supplier<AgentIncarnation> incarnation;
   private final ExecutorService readers =
       Executors.newFixedThreadPool(
           THREADS, new ThreadFactoryBuilder().setNameFormat("read-%d").setDaemon(true).build());
 
-  GatedReads(NodeConfig config, Supplier<AgentIncarnation> session) {
+  GatedReads(NodeConfig config, Supplier<AgentIncarnation> incarnation) {
     identity = Identity.of(config);
-    this.session = session;
+    this.incarnation = incarnation;
   }
 
   Participant.Status status() {
-    return session.get().participant().status();
+    return incarnation.get().participant().status();
   }
 
   CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
@@ -145,7 +145,7 @@ final class GatedReads implements Closeable {
 
   private <T> CompletableFuture<T> inSession(
       Function<AgentIncarnation, CompletableFuture<T>> work) {
-    return CompletableFuture.supplyAsync(session, Runnable::run)
+    return CompletableFuture.supplyAsync(incarnation, Runnable::run)
         .thenCompose(work)
         .orTimeout(PATIENCE_S, SECONDS);
   }

@@ -78,7 +78,7 @@ record ErasureFilter(
   }
 
   /**
-   * The positions, up to one, that may match. The ticket is not yet taken into account. Only the
+   * The positions that may match, up to a given one. The ticket filter is not applied yet. Only the
    * highest {@code most} and the one after them are sure to be there.
    */
   Positions positions(Catalog catalog, long through, int most) {

@@ -103,7 +103,10 @@ record ErasureView(
                     : find(view, request.getErasureId()));
   }
 
-  /** One that waits only for kept rows has done all that it may, and so is never late. */
+  /**
+   * An erasure that waits only for kept rows has removed all that it is allowed to, and so is never
+   * late.
+   */
   static boolean atRisk(Erasure erasure, Intent intent) {
     return erasure.getPendingStoresCount() > 0
         && State.PARTIAL.atRisk(RequestTerms.dueAtMs(intent));

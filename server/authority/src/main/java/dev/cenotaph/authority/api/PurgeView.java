@@ -12,7 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a store stands with the latest request to purge it, which is as its worst node does.
+ * A store's progress on the latest request to purge it, which is that of its slowest or failing
+ * node.
  *
  * @param through the last erasure id that the request covers
  */

@@ -88,7 +88,7 @@ record StoreEvidence(
         retired == null ? null : new Retired(Calls.time(retired.atMs()), retired.by()),
         Calls.time(since.getPurgedAtMs()),
         Calls.time(since.getCleanPatrol().getEndedAtMs()),
-        // A recheck leaves kept rows out, so one from their time says nothing of zero.
+        // A recheck does not count kept rows, so one made while rows were kept does not prove zero.
         recheck.hasResult()
                 && left.getRetainedCount() == 0
                 && recheck.getAtMs() >= left.getRetentionEndedAtMs()

@@ -47,13 +47,15 @@ final class RatisSettings {
     return properties;
   }
 
-  static Parameters parameters(MemberConfig memberConfig, ServerInterceptor door)
+  static Parameters parameters(MemberConfig memberConfig, ServerInterceptor portGuard)
       throws IOException {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, types) ->
-            new RaftSockets(Capacity.ofProcess().connections()).addTo(builder).intercept(door));
+            new RaftSockets(Capacity.ofProcess().connections())
+                .addTo(builder)
+                .intercept(portGuard));
     Tls tls = memberConfig.config().tls();
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, mutual(tls));

@@ -24,7 +24,10 @@ public final class Barriers {
   /** About a megabyte at most, and short enough to build on a network thread. */
   private static final long MAX_FENCES = 8192;
 
-  /** Among more fences than this, nearly every node has one. */
+  /**
+   * With more new fences than this, every node is notified without checking owners, since nearly
+   * all would own one.
+   */
   private static final long MOST_FENCES_SORTED = 256;
 
   private record Listener(String node, Consumer<BarrierReply> notices) {}
@@ -57,7 +60,8 @@ public final class Barriers {
         && !replica.read(view -> view.hasStarted(request.getFrom())).orElse(false)) {
       return Optional.empty();
     }
-    // An answer that sends a node back to Start gives no lease, and its report counts for none.
+    // An answer that tells a node to start again grants no lease, and the node's report does not
+    // count towards any lease.
     boolean mayLease = replica.read(view -> !view.recoveredSince(request.getFrom())).orElse(true);
     if (mayLease && leases.answering(request, replica) && leases.holdingBack()) {
       reported.run();
@@ -72,7 +76,7 @@ public final class Barriers {
     return () -> listeners.remove(listener);
   }
 
-  /** Only for the loop. */
+  /** Notifies store nodes of new fences. Call it only on the loop. */
   void announce() {
     loop.checkOnLoop();
     long position = replica.read(View::position).orElse(0L);

@@ -102,7 +102,10 @@ final class Clearance {
     }
   }
 
-  /** What a lost hold, cancellation, lapse or revocation could make wrong for good. */
+  /**
+   * Whether the change could do permanent harm if a hold, cancellation, lapse or revocation had
+   * been lost.
+   */
   private static boolean reliesOnHistory(Change change) {
     Control control = change.getControl();
     return change.hasErase()

@@ -34,10 +34,10 @@ final class Proposer {
   private static final int QUEUE_BYTES = 32 << 20;
 
   /**
-   * About 4,000 subjects, or 500 calls for one each. A busy leader must apply what every node has
-   * in flight before the first of it times out. Otherwise no caller is answered, and the log fills
-   * with their retries. They stay in flight until a majority has applied them, or the same would
-   * happen when the followers are the slow ones.
+   * Room for about 4,000 subjects, or 500 calls with one each. A busy leader must apply what every
+   * node has in flight before the first of it times out. Otherwise no caller is answered, and the
+   * log fills with their retries. They stay in flight until a majority has applied them, or the
+   * same would happen when the followers are the slow ones.
    */
   private static final int ERASURE_BYTES_IN_FLIGHT = 160 << 10;
 
@@ -46,7 +46,10 @@ final class Proposer {
   /** Charged on top of a change's encoded size, for the objects that hold it. */
   private static final int OVERHEAD_BYTES = 256;
 
-  /** By then the caller has most likely given up and asked again. */
+  /**
+   * A change that has queued this long is dropped, since its caller has most likely given up and
+   * asked again.
+   */
   private static final Duration STALE = Duration.ofSeconds(5);
 
   private record Proposal(Change change, long queuedAtNanos, CompletableFuture<Outcome> outcome) {}

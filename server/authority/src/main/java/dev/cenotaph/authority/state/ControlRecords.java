@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 
 /**
  * Holds, held requests, events, marks and their indexes, in the table that {@link ProgressTable}
- * uses. Their kinds are capital letters, so that the two never meet.
+ * uses. Their keys start with capital letters, so that they never collide with that class's.
  */
 final class ControlRecords {
   private static final byte HOLD = 'H';

@@ -4,7 +4,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.NodeCustody;
 
 /**
- * A node's custody record, with the sets that every look-up needs already decoded.
+ * A node's custody record, with the position sets that every look-up needs already decoded.
  *
  * @param doubted withdrawn with no find: by a recovery, a fault or a sweep that keeps failing
  */

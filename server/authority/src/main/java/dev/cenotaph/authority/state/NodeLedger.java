@@ -135,7 +135,7 @@ final class NodeLedger {
   }
 
   void recovered(Recover recover, Registry registry, long atMs) {
-    RecoveryEpoch.seat(recover.getRunningList(), registry, nodes);
+    RecoveryEpoch.adoptRunning(recover.getRunningList(), registry, nodes);
     for (Registration store : registry.active().toList()) {
       nodes
           .subList(store.getFirstNode(), store.getFirstNode() + store.getShards())

@@ -36,7 +36,7 @@ record RecoveryEpoch(Stamp began) {
    * others. Incarnation numbers are not advanced, because a store compares its own with its log's
    * count of starts.
    */
-  static void seat(List<FenceCopyReply> running, Registry registry, List<NodeState> nodes) {
+  static void adoptRunning(List<FenceCopyReply> running, Registry registry, List<NodeState> nodes) {
     Map<Integer, FenceCopyReply> answers = new HashMap<>();
     for (FenceCopyReply answer : running) {
       Member member = registry.member(answer.getFrom().getNode());
