@@ -17,7 +17,7 @@ about 30 ms even between checkpoints.
 | **A sync every 2 MiB** | 8 to 40 ms | 0.9 and 2.5 ms, 3 and 19 ms | 88 to 425 ms | 22 and 15 ms |
 
 The price is a slower backup, and a probe whose overall median went from 0.6 to 0.8 ms. Index files, copies for backups, purges
-and Lucene's merges now do the same, mostly through `TrickleFile`; those were not measured apart. RocksDB already had `bytes_per_sync`.
+and Lucene's merges now do the same, mostly through `DiskBudget`; those were not measured apart. RocksDB already had `bytes_per_sync`.
 
 ## What was left alone
 
@@ -32,7 +32,7 @@ The disk was mounted with `discard`. In a cluster at 350,000 writes/s, a probe t
 and a p99 of 7.3. Of the first 40 syncs that took over 8 ms, 15 overlapped a discard, nearly all of 28 MB or more. A compaction or a
 pruned backup frees more than a gigabyte at once.
 
-`Freeing` now cuts 4 MiB off a file every 40 ms, and RocksDB's `SstFileManager` is set to the same pace. Cutting a file short,
+`DiskBudget` now cuts 4 MiB off a file every 40 ms, and RocksDB's `SstFileManager` is set to the same pace. Cutting a file short,
 unlike unlinking it, reaches whoever else has it:
 
 - A file with another name is only unlinked, since backups share files with the live data.

@@ -110,7 +110,7 @@ public final class FolderDisk implements Disk {
 
   @Override
   public void freeAfter(String name, BooleanSupplier replacing) {
-    Io.run(() -> new Freeing().replaced(folder.resolve(name), replacing::getAsBoolean));
+    Io.run(() -> new DiskBudget().replaced(folder.resolve(name), replacing::getAsBoolean));
   }
 
   @Override

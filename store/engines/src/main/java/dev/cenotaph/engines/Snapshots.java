@@ -1,5 +1,6 @@
 package dev.cenotaph.engines;
 
+import dev.cenotaph.core.DiskBudget;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -18,7 +19,7 @@ public final class Snapshots {
     try {
       Files.createLink(shared, file);
     } catch (FileSystemException cannotLink) {
-      TrickleFile.copy(file, shared);
+      DiskBudget.copy(file, shared);
     }
   }
 }

@@ -3,10 +3,11 @@ package dev.cenotaph.engines.appendlog;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.cenotaph.core.Checksum;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.HashFilter;
-import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
@@ -125,7 +126,7 @@ final class DiskIndex implements Index, Closeable {
       addChecksum(out, (int) starts.get(bucket), filledTo[bucket]);
     }
     out.putInt(FileHeader.BYTES, Checksum.of(out, Head.SIZES_AT, head.bytes()));
-    try (TrickleFile file = new TrickleFile(path)) {
+    try (OutputStream file = DiskBudget.create(path)) {
       file.write(out.array());
     }
   }

@@ -1,9 +1,9 @@
 package dev.cenotaph.engines.appendlog;
 
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.StoredRow;
-import dev.cenotaph.engines.TrickleFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -102,7 +102,7 @@ final class LogPurger {
       if (unwritten.remaining() < RecordReader.MAX_BYTES
           || Place.ordinal(at) % RECORDS_PER_REST == 0) {
         copy.write(unwritten);
-        if (Place.position(copy.end()) - syncedBytes >= TrickleFile.SYNC_BYTES) {
+        if (Place.position(copy.end()) - syncedBytes >= DiskBudget.SYNC_BYTES) {
           copy.sync();
           purge.throttle().wrote(Place.position(copy.end()) - syncedBytes);
           syncedBytes = Place.position(copy.end());

@@ -5,10 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.cenotaph.core.Freeing;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Snapshots;
-import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -265,15 +264,15 @@ final class Segment implements Closeable {
 
   /** The copy may run past the end that its manifest gives; opening it cuts that off. */
   void copyInto(Path other) throws IOException {
-    TrickleFile.copy(file.path(), other.resolve(name.records()));
+    DiskBudget.copy(file.path(), other.resolve(name.records()));
   }
 
   /** Closes the segment and deletes its files. */
   void discard() throws IOException {
     close();
-    Freeing freeing = new Freeing();
+    DiskBudget budget = new DiskBudget();
     for (String part : name.files()) {
-      freeing.delete(folder.resolve(part));
+      budget.delete(folder.resolve(part));
     }
   }
 

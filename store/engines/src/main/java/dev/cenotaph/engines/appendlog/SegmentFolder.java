@@ -4,13 +4,14 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
-import dev.cenotaph.engines.TrickleFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,10 +126,10 @@ final class SegmentFolder implements Closeable {
 
   /**
    * Syncs the segment as it grows, so that a flush has little left to sync; see {@link
-   * TrickleFile}. A failure halts the process.
+   * OutputStream}. A failure halts the process.
    */
   private void trickle() {
-    if (unsyncedBytes >= TrickleFile.SYNC_BYTES && syncing.compareAndSet(false, true)) {
+    if (unsyncedBytes >= DiskBudget.SYNC_BYTES && syncing.compareAndSet(false, true)) {
       unsyncedBytes = 0;
       Segment growing = last();
       sealer.execute(

@@ -6,18 +6,18 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Checksum;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
-import dev.cenotaph.core.Freeing;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Snapshots;
-import dev.cenotaph.engines.TrickleFile;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -93,11 +93,11 @@ final class Packs {
 
   /** Slowly, and for one thread at a time. A reader that has a pack open can finish. */
   void delete(Collection<Long> packs, Throttle throttle) throws IOException {
-    Freeing freeing = new Freeing();
+    DiskBudget budget = new DiskBudget();
     for (long pack : packs) {
       long size = withdraw(pack);
       try {
-        freeing.unlink(file(pack));
+        budget.unlink(file(pack));
       } catch (IOException e) {
         sealedSizes.put(pack, size);
         throw e;
@@ -136,7 +136,7 @@ final class Packs {
 
   /** Fills one pack after another, for one thread at a time. What it adds can be read at once. */
   final class Writer implements AutoCloseable {
-    private @Nullable TrickleFile out;
+    private @Nullable OutputStream out;
     private long pack;
     private int size;
 
@@ -185,7 +185,7 @@ final class Packs {
       if (out == null) {
         pack = names.nextLong();
         size = 0;
-        out = new TrickleFile(file(pack));
+        out = DiskBudget.create(file(pack));
       }
       int start = size;
       size += Math.toIntExact(bytes.transferTo(out));

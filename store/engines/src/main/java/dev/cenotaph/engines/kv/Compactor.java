@@ -21,18 +21,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites a whole table at a throttle's pace, by resting that compaction's thread before each
- * file. Between those rests, the {@link DiskPace} allows it the throttle's rate.
+ * file. Between those rests, the {@link RocksRateLimiter} allows it the throttle's rate.
  */
 final class Compactor extends AbstractEventListener {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
   private record Job(Table table, CompactRangeOptions options, Throttle throttle) {}
 
-  private final DiskPace pace;
+  private final RocksRateLimiter pace;
   private volatile @Nullable Job job;
   private volatile int jobId = -1;
 
-  Compactor(DiskPace pace) {
+  Compactor(RocksRateLimiter pace) {
     super(ON_COMPACTION_BEGIN, ON_TABLE_FILE_CREATION_STARTED, ON_TABLE_FILE_CREATED);
     this.pace = pace;
   }

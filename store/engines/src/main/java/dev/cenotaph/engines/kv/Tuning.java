@@ -1,6 +1,6 @@
 package dev.cenotaph.engines.kv;
 
-import dev.cenotaph.core.Freeing;
+import dev.cenotaph.core.DiskBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -59,7 +59,7 @@ final class Tuning implements AutoCloseable {
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
-  final DiskPace pace = own(new DiskPace());
+  final RocksRateLimiter pace = own(new RocksRateLimiter());
   final Compactor compactor = own(new Compactor(pace));
 
   final DBOptions database =
@@ -108,7 +108,7 @@ final class Tuning implements AutoCloseable {
     if (layout == Rocks.Layout.STAGED) {
       options.setWriteBufferSize(STAGED_MEMTABLE_BYTES).setMaxWriteBufferNumber(STAGED_MEMTABLES);
       options.setCompactionOptionsUniversal(wideMerges());
-      options.setLevel0FileNumCompactionTrigger(DiskPace.MERGED_RUNS);
+      options.setLevel0FileNumCompactionTrigger(RocksRateLimiter.MERGED_RUNS);
     }
     if (layout == Rocks.Layout.BY_SUBJECT) {
       options.setMemtablePrefixBloomSizeRatio(0.02);
@@ -141,7 +141,9 @@ final class Tuning implements AutoCloseable {
 
   /** A row is rewritten about once each time that the table grows tenfold. */
   private CompactionOptionsUniversal wideMerges() {
-    return merges().setMinMergeWidth(DiskPace.MERGED_RUNS).setMaxMergeWidth(DiskPace.MERGED_RUNS);
+    return merges()
+        .setMinMergeWidth(RocksRateLimiter.MERGED_RUNS)
+        .setMaxMergeWidth(RocksRateLimiter.MERGED_RUNS);
   }
 
   /**
@@ -164,12 +166,15 @@ final class Tuning implements AutoCloseable {
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
   }
 
-  /** Frees old files as {@link Freeing} does, unless too many are waiting. */
+  /** Frees old files as {@link DiskBudget} does, unless too many are waiting. */
   private static SstFileManager slowDeletion() {
-    long bytesPerSecond = Freeing.STEP_BYTES * 1000 / Freeing.REST.toMillis();
     try {
       return new SstFileManager(
-          Env.getDefault(), null, bytesPerSecond, MAX_TRASH_SHARE, Freeing.STEP_BYTES);
+          Env.getDefault(),
+          null,
+          DiskBudget.FREE_BYTES_PER_S,
+          MAX_TRASH_SHARE,
+          DiskBudget.FREE_STEP_BYTES);
     } catch (RocksDBException e) {
       throw new IllegalStateException("Cannot set up RocksDB", e);
     }

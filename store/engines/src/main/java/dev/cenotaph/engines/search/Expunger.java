@@ -80,7 +80,7 @@ final class Expunger extends FilterMergePolicy {
     Directory files = writer.getDirectory();
     return Stream.of(files.listAll(), files.listAll())
         .flatMap(Arrays::stream)
-        .map(GentleDirectory::original)
+        .map(BudgetedDirectory::original)
         .filter(IndexFileNames.CODEC_FILE_PATTERN.asMatchPredicate())
         .map(IndexFileNames::parseSegmentName)
         .anyMatch(name -> isOld(name) && !live.contains(name));

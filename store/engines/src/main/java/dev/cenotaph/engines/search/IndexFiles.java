@@ -40,7 +40,7 @@ final class IndexFiles {
         new FileSwitchDirectory(
             UNMAPPED, new NIOFSDirectory(folder), new MMapDirectory(folder), true);
     return new NRTCachingDirectory(
-        new GentleDirectory(files, folder), SMALL_SEGMENT_MIB, SMALL_SEGMENTS_TOTAL_MIB);
+        new BudgetedDirectory(files, folder), SMALL_SEGMENT_MIB, SMALL_SEGMENTS_TOTAL_MIB);
   }
 
   static MergePolicy mergePolicy() {

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.engines.JournaledEngine;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
+
+  /** One call of {@link #prune} is short, since checkpoints wait for the same thread. */
+  private static final Duration PRUNING_TURN = Duration.ofSeconds(1);
 
   private final Path root;
   private final Duration retention;
@@ -171,10 +175,12 @@ public final class Backups implements BackupCatalog {
    * ones take many calls.
    */
   public void prune() throws IOException {
-    SlowDeletion deletion = new SlowDeletion(blobs);
+    DiskBudget budget = new DiskBudget();
+    long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
+    Folders.Deleter inTime = folder -> budget.deleteFolder(folder, blobs, untilNanos);
     for (Backup backup : due()) {
       boolean replaced = all().stream().anyMatch(kept -> kept.folder().equals(backup.folder()));
-      if (!(replaced ? deletion.delete(backup.data()) : deletion.retire(backup.folder()))) {
+      if (!(replaced ? inTime.delete(backup.data()) : Folders.retire(backup.folder(), inTime))) {
         return;
       }
       DurableFiles.sync(replaced ? backup.folder() : root);

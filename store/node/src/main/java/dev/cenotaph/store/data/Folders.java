@@ -11,6 +11,11 @@ import java.util.List;
 
 /** Operations on whole folders. */
 public final class Folders {
+  /** Deletes a folder if it is there, and says whether it has finished. */
+  interface Deleter {
+    boolean delete(Path folder) throws IOException;
+  }
+
   private Folders() {}
 
   /** Takes a folder from its name in one step, so that a crash cannot leave part of it there. */
@@ -21,6 +26,15 @@ public final class Folders {
       DurableFiles.rename(folder, trash);
       FileTrees.delete(trash);
     }
+  }
+
+  /** The same, with a deleter that may stop early. A later call can then continue. */
+  static boolean retire(Path folder, Deleter deleter) throws IOException {
+    Path trash = trashBeside(folder);
+    if (Files.exists(folder) && deleter.delete(trash)) {
+      DurableFiles.rename(folder, trash);
+    }
+    return !Files.exists(folder) && deleter.delete(trash);
   }
 
   static Path trashBeside(Path folder) {

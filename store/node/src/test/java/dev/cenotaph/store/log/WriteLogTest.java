@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.Freeing;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
@@ -113,7 +113,7 @@ class WriteLogTest {
 
   @Test
   void readersSeeNoDamageWhileAPurgeFreesTheSegmentsThatItReplaces() throws IOException {
-    try (Running running = begin(2 * Freeing.STEP_BYTES)) {
+    try (Running running = begin(2 * DiskBudget.FREE_STEP_BYTES)) {
       WriteLog log = running.log();
       for (int i = 0; i < 30; i++) {
         append(log, 1, offset -> put(offset, 200_000));

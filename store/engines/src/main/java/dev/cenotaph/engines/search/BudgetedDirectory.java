@@ -1,9 +1,8 @@
 package dev.cenotaph.engines.search;
 
-import dev.cenotaph.core.Freeing;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
-import dev.cenotaph.engines.TrickleFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +14,10 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /**
- * Syncs new segments as they grow, and frees old ones bit by bit in the background, so that neither
- * holds up the write logs on the same disk.
+ * Keeps Lucene within the {@link DiskBudget}: new segments are synced as they grow, and old ones
+ * are freed step by step in the background.
  */
-final class GentleDirectory extends FilterDirectory {
+final class BudgetedDirectory extends FilterDirectory {
   private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
   /** Lucene ignores files whose names start so. */
@@ -26,10 +25,10 @@ final class GentleDirectory extends FilterDirectory {
 
   private final Path folder;
   private final ThreadLoop thread = new ThreadLoop("search-trash");
-  private final Freeing freeing = new Freeing();
+  private final DiskBudget budget = new DiskBudget();
   private volatile boolean closed;
 
-  GentleDirectory(Directory files, Path folder) throws IOException {
+  BudgetedDirectory(Directory files, Path folder) throws IOException {
     super(files);
     this.folder = folder;
     for (String name : files.listAll()) {
@@ -48,14 +47,14 @@ final class GentleDirectory extends FilterDirectory {
   public IndexOutput createOutput(String name, IOContext context) throws IOException {
     return context.mergeInfo != null || context.flushInfo != null
         ? new OutputStreamIndexOutput(
-            name, name, new TrickleFile(folder.resolve(name)), WRITE_BUFFER_BYTES)
+            name, name, DiskBudget.create(folder.resolve(name)), WRITE_BUFFER_BYTES)
         : super.createOutput(name, context);
   }
 
   /** Lucene deletes a file only once no reader of the whole index has it open. */
   @Override
   public void deleteFile(String name) throws IOException {
-    if (fileLength(name) < Freeing.STEP_BYTES / 16) {
+    if (fileLength(name) < DiskBudget.FREE_STEP_BYTES / 16) {
       super.deleteFile(name);
       return;
     }
@@ -73,7 +72,7 @@ final class GentleDirectory extends FilterDirectory {
 
   private void free(Path trash) throws IOException {
     while (!closed && Files.exists(trash)) {
-      freeing.step(trash);
+      budget.step(trash);
     }
   }
 }

@@ -15,22 +15,25 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
-class DiskPaceTest {
+class RocksRateLimiterTest {
   private static final long MIB = 1 << 20;
 
   @Test
   void rateDoublesWithEveryFiveRunsUpToFullSpeed() {
-    assertThat(DiskPace.mergeBytesPerSecond(0)).isEqualTo(6 * MIB);
-    assertThat(DiskPace.mergeBytesPerSecond(20)).isEqualTo(24 * MIB);
-    assertThat(DiskPace.mergeBytesPerSecond(5000)).isEqualTo(1024 * MIB);
+    assertThat(RocksRateLimiter.mergeBytesPerSecond(0)).isEqualTo(6 * MIB);
+    assertThat(RocksRateLimiter.mergeBytesPerSecond(20)).isEqualTo(24 * MIB);
+    assertThat(RocksRateLimiter.mergeBytesPerSecond(5000)).isEqualTo(1024 * MIB);
   }
 
   @Test
   void aFlushIsAsFastAsTheWritesDemand() {
-    assertThat(DiskPace.flushBytesPerSecond(240 * MIB, Duration.ofHours(1))).isEqualTo(48 * MIB);
-    assertThat(DiskPace.flushBytesPerSecond(240 * MIB, Duration.ofSeconds(2))).isEqualTo(240 * MIB);
-    assertThat(DiskPace.flushBytesPerSecond(MIB, Duration.ofMillis(50))).isEqualTo(48 * MIB);
-    assertThat(DiskPace.flushBytesPerSecond(MIB, Duration.ZERO)).isEqualTo(1024 * MIB);
+    assertThat(RocksRateLimiter.flushBytesPerSecond(240 * MIB, Duration.ofHours(1)))
+        .isEqualTo(48 * MIB);
+    assertThat(RocksRateLimiter.flushBytesPerSecond(240 * MIB, Duration.ofSeconds(2)))
+        .isEqualTo(240 * MIB);
+    assertThat(RocksRateLimiter.flushBytesPerSecond(MIB, Duration.ofMillis(50)))
+        .isEqualTo(48 * MIB);
+    assertThat(RocksRateLimiter.flushBytesPerSecond(MIB, Duration.ZERO)).isEqualTo(1024 * MIB);
   }
 
   @Test
@@ -63,7 +66,7 @@ class DiskPaceTest {
   void onlyAFollowedTableIsPacedAndARewriteAddsItsRate(@TempDir Path data) throws IOException {
     Rocks.Family rows = new Rocks.Family("rows", Rocks.Layout.STAGED);
     try (Rocks rocks = new Rocks(data, List.of(rows))) {
-      try (DiskPace pace = new DiskPace();
+      try (RocksRateLimiter pace = new RocksRateLimiter();
           RateLimiter limiter = pace.limiter) {
         assertThat(limiter.getBytesPerSecond()).isEqualTo(1024 * MIB);
         pace.follow(rocks.table(rows));

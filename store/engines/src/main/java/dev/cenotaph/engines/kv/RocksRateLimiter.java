@@ -18,11 +18,12 @@ import org.rocksdb.TableFileCreationInfo;
 import org.rocksdb.TableFileCreationReason;
 
 /**
- * How fast a table's merges and flushes may go. Unpaced, they take the whole disk, and the write
- * logs' syncs wait behind them. Each rate rises with the work that waits, so it settles where it
- * just keeps up, whatever the load. Thread-safe.
+ * Sets how fast RocksDB may merge and flush a table, since its I/O cannot go through a {@link
+ * dev.cenotaph.core.DiskBudget}. Unpaced, they take the whole disk, and the write logs' syncs wait
+ * behind them. Each rate rises with the work that waits, so it settles where it just keeps up,
+ * whatever the load. Thread-safe.
  */
-final class DiskPace extends AbstractEventListener {
+final class RocksRateLimiter extends AbstractEventListener {
   /** Merging starts at this many runs, and takes this many at a time. */
   static final int MERGED_RUNS = 10;
 
@@ -57,7 +58,7 @@ final class DiskPace extends AbstractEventListener {
   private long flushBytesPerS;
   private long flushBeganNanos = System.nanoTime();
 
-  DiskPace() {
+  RocksRateLimiter() {
     super(
         ON_TABLE_FILE_CREATION_STARTED,
         ON_TABLE_FILE_CREATED,
