@@ -41,6 +41,7 @@ public final class AuthorityCalls {
   /** Hands on the first answer, once, unless the call is no longer wanted by then. */
   public <T> void call(
       IntFunction<CompletionStage<T>> send, BooleanSupplier wanted, Consumer<T> answered) {
+    loop.checkOnLoop();
     failover.call(
         POLICY,
         this::schedule,
