@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.capacity.Capacity;
@@ -95,7 +96,13 @@ class HttpServerTest {
     try (HttpServer full =
         HttpServer.start(node(0), () -> true, routes -> {}, sixtyFourConnections)) {
       Deque<Socket> open = new ArrayDeque<>();
+      // More idle connections than the limit, so that every call has to push one out.
+      Deque<Socket> idle = new ArrayDeque<>();
       for (int i = 0; i < 2000; i++) {
+        idle.add(new Socket(InetAddress.getLoopbackAddress(), full.port()));
+        if (idle.size() > 100) {
+          idle.remove().close();
+        }
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), full.port());
         socket.setSoTimeout(60_000);
         socket
@@ -108,7 +115,8 @@ class HttpServerTest {
         }
         open.add(socket);
       }
-      for (Socket socket : open) {
+      assertThat(idle.element().getInputStream().read()).as("pushed out").isEqualTo(-1);
+      for (Socket socket : Iterables.concat(open, idle)) {
         socket.close();
       }
     }

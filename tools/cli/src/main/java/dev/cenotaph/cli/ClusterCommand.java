@@ -66,8 +66,13 @@ public abstract class ClusterCommand implements Callable<Integer> {
     return new CenotaphClient(cluster, token(cluster));
   }
 
+  /** Empty on a host's bundle, unless the environment has one. */
+  protected static String tokenIfAny(ClusterFile cluster) {
+    return System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator());
+  }
+
   protected static String token(ClusterFile cluster) {
-    String token = System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator());
+    String token = tokenIfAny(cluster);
     checkArgument(
         !token.isEmpty(),
         "A host's bundle holds no token; set %s, or use the operators' cluster.json",

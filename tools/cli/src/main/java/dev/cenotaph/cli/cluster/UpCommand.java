@@ -77,8 +77,14 @@ public final class UpCommand extends ClusterCommand {
             .formatted(result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
   }
 
-  /** A store that was retired in the console or the API is still in this folder's files. */
+  /**
+   * A store that was retired in the console or the API is still in this folder's files. A host's
+   * bundle has no token to ask with, and loses the store at the next {@code init}.
+   */
   private Set<String> retiredStores() {
+    if (tokenIfAny(clusterFile()).isEmpty()) {
+      return Set.of();
+    }
     Set<String> retired = new TreeSet<>();
     try {
       httpApi()
@@ -90,7 +96,7 @@ public final class UpCommand extends ClusterCommand {
                   retired.add(store.path("name").asText());
                 }
               });
-    } catch (Failure | IOException | IllegalArgumentException e) {
+    } catch (Failure | IOException e) {
       progress()
           .println(
               "Waiting for every store, since the authority did not say which are retired: "
