@@ -79,17 +79,9 @@ final class FenceScript {
         column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column));
   }
 
-  private Set<Column> joinedColumns() {
-    Set<Column> joined = new LinkedHashSet<>();
-    schema.viaLinks().stream()
-        .filter(link -> link.target() == table)
-        .forEach(link -> link.pairs().forEach(pair -> joined.add(pair.other())));
-    return joined;
-  }
-
   private Set<Column> neededColumns() {
     Set<Column> needed = new LinkedHashSet<>(table.judgedColumns());
-    needed.addAll(joinedColumns());
+    needed.addAll(schema.joinedColumns(table));
     needed.addAll(table.anonymized());
     needed.addAll(table.identity());
     PostgresConfig.Keep keep = table.keep();
@@ -101,7 +93,7 @@ final class FenceScript {
 
   /** Other tables' policies join this view, which reads beneath every policy and needs no grant. */
   private String view() {
-    Set<Column> columns = joinedColumns();
+    Set<Column> columns = schema.joinedColumns(table);
     if (columns.isEmpty()) {
       return "";
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -140,6 +141,15 @@ final class Schema {
 
   List<Link.Via> viaLinks() {
     return tables.stream().flatMap(table -> table.viaLinks().stream()).toList();
+  }
+
+  /** The table's columns that other tables join. */
+  Set<Column> joinedColumns(PersonalTable table) {
+    Set<Column> joined = new LinkedHashSet<>();
+    viaLinks().stream()
+        .filter(link -> link.target() == table)
+        .forEach(link -> link.pairs().forEach(pair -> joined.add(pair.other())));
+    return joined;
   }
 
   /** Whether a foreign key sees to it that each row's joined row is there. */

@@ -1,7 +1,9 @@
 package dev.cenotaph.postgres;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The body of the trigger that judges a table's inserts and updates. For a simple table it runs
@@ -26,6 +28,7 @@ final class WriteJudge {
         DECLARE
           " observed" pg_catalog.int8;
           " shared" boolean := false;
+          " context" pg_catalog.text;
         BEGIN
         %s  IF cenotaph.leased() AND cenotaph.sees_all() THEN
             IF %s THEN
@@ -35,7 +38,7 @@ final class WriteJudge {
           IF %s AND cenotaph.sweeping() AND (pg_catalog.pg_trigger_depth()%s1 OR %s) THEN
             RETURN NEW;
           END IF;
-        %s%s  RETURN NEW;
+        %s%s%s  RETURN NEW;
         END"""
         .formatted(
             stamp(),
@@ -43,6 +46,7 @@ final class WriteJudge {
             UPDATE,
             IS,
             Quote.all(table.links, WriteJudge::unchanged),
+            keyAction(),
             shared(),
             Quote.join(table.links, "", this::judge));
   }
@@ -78,6 +82,26 @@ final class WriteJudge {
     Link.Via via = (Link.Via) link;
     return "(NOT %s OR (%s AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)))"
         .formatted(link.present("NEW"), claims.joinsLive(via, "NEW"), KeyedHash.of(via.key("NEW")));
+  }
+
+  /**
+   * A foreign key's action is part of someone else's write, and brings no data of its own. So it
+   * may change a hidden row, unless that changes who owns any row. The second line of the context
+   * is the statement that fired this trigger.
+   */
+  private String keyAction() {
+    Set<Column> deciding = schema.joinedColumns(table);
+    deciding.addAll(table.judgedColumns());
+    return """
+          IF %s AND pg_catalog.pg_trigger_depth() OPERATOR(pg_catalog.>) 1 AND cenotaph.leased() THEN
+            GET DIAGNOSTICS " context" = PG_CONTEXT;
+            IF pg_catalog.split_part(" context", pg_catalog.chr(10), 2)
+                OPERATOR(pg_catalog.~~) '%%UPDATE %% WHERE $_%%OPERATOR(%%' AND %s THEN
+              RETURN NEW;
+            END IF;
+          END IF;
+        """
+        .formatted(UPDATE, same(deciding));
   }
 
   /** A live owner may go on changing a row that still names an erased one. */
@@ -205,7 +229,11 @@ final class WriteJudge {
     if (link instanceof Link.Direct direct && direct.generation() != null) {
       columns.add(direct.generation());
     }
-    // This compares the stored bytes, and takes two nulls for the same.
+    return same(columns);
+  }
+
+  /** This compares the stored bytes, and takes two nulls for the same. */
+  private static String same(Collection<Column> columns) {
     return "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
         .formatted(Quote.list(columns, c -> c.in("OLD")), Quote.list(columns, c -> c.in("NEW")));
   }

@@ -197,6 +197,7 @@ DECLARE
   open boolean := cenotaph.leased() OR cenotaph.sweeping();
   claim jsonb := cenotaph_private.answer(question, fields || to_jsonb(open));
   newest jsonb;
+  reopened boolean;
 BEGIN
   IF NOT open AND claim IS NULL THEN
     PERFORM cenotaph.closed();
@@ -207,9 +208,18 @@ BEGIN
       RAISE 'cenotaph: this row''s owner has changed since the transaction began'
         USING ERRCODE = 'serialization_failure';
     END IF;
+    reopened := claim -> 'subject' = newest -> 'subject' AND claim -> 'generation' < newest -> 'generation';
     claim := coalesce(newest, claim);
   END IF;
   IF claim -> 'live' = 'true' THEN
+    -- A key that its owner also had before an erasure does not say which generation is writing.
+    IF claim -> 'generation' > '1' AND (reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = key_hash
+        AND k.subject = claim ->> 'subject' AND k.generation < (claim -> 'generation')::bigint)) THEN
+      IF NOT cenotaph_private.admit(claim ->> 'subject',
+          cenotaph_private.observed(claim ->> 'subject', (claim -> 'generation')::bigint, NULL, NULL)) THEN
+        RETURN false;
+      END IF;
+    END IF;
     UPDATE cenotaph.key SET released = true WHERE hash = key_hash AND NOT released;
     RETURN true;
   END IF;
