@@ -93,6 +93,7 @@ describes the product as it is.
 - [Reading the code against its libraries](library-review.md)
 - [A folder that later releases must open](kept-folder.md)
 - [Checking the API against the release, and one failover](api-compatibility.md)
+- [Giving the participant a structure](participant-structure.md)
 
 ## Measurements
 
