@@ -25,7 +25,8 @@ final class JoinKeys {
       hinted AS (
         INSERT INTO cenotaph.hint SELECT DISTINCT subject, %7$s, hash, key FROM found f
         WHERE subject = asked AND NOT EXISTS (
-          SELECT FROM cenotaph.hint h WHERE h.subject = f.subject AND h.kind = %7$s AND h.hash = f.hash))
+          SELECT FROM cenotaph.hint h
+          WHERE h.subject = f.subject AND h.kind = %7$s AND h.hash = f.hash OFFSET 0))
       INSERT INTO cenotaph.key AS k SELECT DISTINCT hash, subject, found.generation, %7$s,
         max(position) OVER (PARTITION BY hash)
       FROM found JOIN cenotaph.fence USING (subject)
@@ -33,9 +34,10 @@ final class JoinKeys {
 
   private static final String UNHINTED =
       """
-      SELECT FROM cenotaph.key k WHERE k.subject = w.subject AND k.kind = %s AND k.generation <= w.through
+      SELECT FROM cenotaph.key k WHERE k.subject || ' ' || k.kind = w.subject || ' ' || %s
+        AND k.generation <= w.through
         AND NOT EXISTS (SELECT FROM cenotaph.hint h
-          WHERE h.subject = k.subject AND h.kind = k.kind AND h.hash = k.hash)""";
+          WHERE h.subject = k.subject AND h.kind = k.kind AND h.hash = k.hash OFFSET 0)""";
 
   private static final String RECOVER =
       """
@@ -82,8 +84,7 @@ final class JoinKeys {
       String query =
           "SELECT FROM w, LATERAL (%s LIMIT 1) k LIMIT 1"
               .formatted(UNHINTED.formatted(Quote.text(link.kind())));
-      if (!targets.query(sql, query, row -> true).isEmpty()
-          && !(schema.enforced(link) && sql.number(PAGES, link.table().id) > MOST_PAGES_TO_SCAN)) {
+      if (!targets.query(sql, query, row -> true).isEmpty() && !tooLargeToScan(sql, schema, link)) {
         unhinted.add(link);
       }
     }
@@ -91,6 +92,13 @@ final class JoinKeys {
       targets.run(
           sql, RECOVER.formatted(texts(link, "t"), link.table().name, KeyedHash.of(link.key("t"))));
     }
+  }
+
+  /** A foreign key leaves no row behind a deleted one, but it does behind an anonymized one. */
+  private static boolean tooLargeToScan(Sql sql, Schema schema, Link.Via link) throws SQLException {
+    return schema.enforced(link)
+        && !link.target().anonymizes()
+        && sql.number(PAGES, link.table().id) > MOST_PAGES_TO_SCAN;
   }
 
   static void dropHints(Sql sql, Object subjects) throws SQLException {

@@ -2,7 +2,6 @@ package dev.cenotaph.postgres;
 
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * The SQL that finds the rows {@code t} of the subject {@code w}. It follows indexes from the
@@ -64,6 +63,27 @@ final class OwnedRows {
     return candidates(link, relation, "t") + " AND " + owns(link, "t") + " AND " + acts(link);
   }
 
+  /**
+   * The same for a sweep, which has hints of all the keys. It takes them in the order of their
+   * hashes, from where {@code w} says, and calls each one {@code k}.
+   */
+  String fromHints(Link.Via link, String relation) {
+    boolean byRow = Claims.variesByRow(link);
+    return """
+        FROM (SELECT * FROM (
+          SELECT DISTINCT ON (hash) hash AS " hash", %s FROM cenotaph.hint h
+          WHERE h.subject = w.subject AND h.kind = %s AND h.hash >= decode(w."from", 'hex') ORDER BY hash
+        ) k WHERE %s OFFSET 0) k, %s t WHERE %s AND %s AND %s"""
+        .formatted(
+            hinted(link),
+            Quote.text(link.kind()),
+            byRow ? "true" : owns(link, "k"),
+            relation,
+            sameKey(link, "t", "k"),
+            byRow ? owns(link, "t") : "true",
+            acts(link));
+  }
+
   /** The join keys of the subject's rows in the link's target, named as the link's own columns. */
   String joinedKeys(Link.Via link) {
     PersonalTable target = link.target();
@@ -82,7 +102,7 @@ final class OwnedRows {
 
   private String candidates(Link link, String relation, String row) {
     if (byPlace) {
-      return "FROM %s %s WHERE %2$s.ctid = ANY (w.places::tid[])".formatted(relation, row);
+      return "FROM %s %s WHERE %2$s.ctid = ANY (w.\"from\"::tid[])".formatted(relation, row);
     } else if (link instanceof Link.Direct direct) {
       return "FROM %s %s WHERE %s AND %s"
           .formatted(relation, row, sameValue(direct, row), owns(direct, row));
@@ -98,24 +118,27 @@ final class OwnedRows {
 
   /** The joined rows may be swept already, and then only the hints know their keys. */
   private String keys(Link.Via link) {
-    List<Integer> numbers = IntStream.range(0, link.pairs().size()).boxed().toList();
     return "%s UNION SELECT %s FROM cenotaph.hint h WHERE h.subject = w.subject AND h.kind = %s"
-        .formatted(
-            joinedKeys(link),
-            Quote.list(numbers, i -> link.pairs().get(i).type().cast("h.key[" + (i + 1) + "]")),
-            Quote.text(link.kind()));
+        .formatted(joinedKeys(link), hinted(link), Quote.text(link.kind()));
+  }
+
+  private static String hinted(Link.Via link) {
+    return Quote.list(
+        link.pairs(),
+        pair ->
+            pair.type().cast("h.key[" + (link.pairs().indexOf(pair) + 1) + "]")
+                + " AS "
+                + pair.own().sql());
   }
 
   private String joining(Link.Via link, String keys, String relation, String row) {
     String key = claims.alias();
     return "FROM (%s) %s, %s %s WHERE %s"
-        .formatted(
-            keys,
-            key,
-            relation,
-            row,
-            Quote.all(
-                link.pairs(), pair -> pair.type().equal(pair.own(), row, pair.own().in(key))));
+        .formatted(keys, key, relation, row, sameKey(link, row, key));
+  }
+
+  private static String sameKey(Link.Via link, String row, String key) {
+    return Quote.all(link.pairs(), pair -> pair.type().equal(pair.own(), row, pair.own().in(key)));
   }
 
   private String owns(Link link, String row) {

@@ -1,5 +1,8 @@
 package dev.cenotaph.postgres;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.cenotaph.participant.Target;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -8,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch of a sweep, inside the caller's transaction, once the join keys are recorded.
@@ -26,8 +31,16 @@ final class Sweeper {
   private static final String LOCK =
       """
       SELECT w.n, found.* FROM w, LATERAL (
-        SELECT t.tableoid::bigint, t.ctid::text %s AND %s AND NOT %s AND %s
+        SELECT t.tableoid::bigint, t.ctid::text, %s %s AND %s AND %s
         LIMIT w.room FOR UPDATE OF t SKIP LOCKED) found""";
+
+  private static final String ANY = "SELECT FROM w, LATERAL (SELECT %s LIMIT 1) found LIMIT 1";
+
+  private static final String DELETE =
+      """
+      , gone AS (DELETE FROM ONLY %s t WHERE ctid = ANY (ARRAY(
+        SELECT found.ctid FROM w, LATERAL (SELECT t.ctid %s LIMIT w.room) found)) RETURNING %s AS subject)
+      SELECT w.n, count(*) FROM gone JOIN w USING (subject) GROUP BY w.n""";
 
   /** Read in the snapshot that finds the rows, so a late sweep spares a reopened subject's. */
   private static final String NOT_REOPENED =
@@ -44,20 +57,25 @@ final class Sweeper {
   private final Schema schema;
   private final Targets targets;
   private final int limit;
+  private final @Nullable KeyCursors cursors;
+  private final boolean resumed;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Target, Long> changed = new HashMap<>();
   private final Claims claims = new Claims();
   private final OwnedRows left;
   private final Retention retention;
 
-  /** No subject may be among the targets twice. */
-  Sweeper(Sql sql, Schema schema, Targets targets, int limit, boolean byPlace) throws SQLException {
+  /** No subject may be among the targets twice. With no cursors, it looks at their places. */
+  Sweeper(Sql sql, Schema schema, Targets targets, int limit, @Nullable KeyCursors cursors)
+      throws SQLException {
     this.sql = sql;
     this.schema = schema;
     this.targets = targets;
     this.limit = limit;
+    this.cursors = cursors;
+    resumed = cursors != null && targets.list().stream().allMatch(cursors::has);
     Table.all(sql, schema).forEach(table -> tables.put(table.oid(), table));
-    left = new OwnedRows(claims, OwnedRows.Scope.LEFT, byPlace);
+    left = new OwnedRows(claims, OwnedRows.Scope.LEFT, cursors == null);
     retention = new Retention(schema, claims, false);
   }
 
@@ -107,7 +125,7 @@ final class Sweeper {
     if (link instanceof Link.Direct direct && direct.generation() != null) {
       changes.add(direct.generation().sql() + " = 1");
     }
-    for (var part : LockedRow.byTable(lock(link, stays, this::room)).entrySet()) {
+    for (var part : LockedRow.byTable(lock("cut", link, stays, this::room)).entrySet()) {
       String name = part.getKey().name();
       List<LockedRow> rows = part.getValue();
       Object places =
@@ -171,8 +189,15 @@ final class Sweeper {
   }
 
   private void delete(Link link) throws SQLException {
+    PersonalTable table = link.table();
+    if (resumed && table.simple() && schema.keysTo(table).isEmpty()) {
+      deleteUnlocked((Link.Direct) link);
+      return;
+    }
     String free = ownerless(link) + " AND " + unreferred(link.table());
-    for (var part : LockedRow.byTable(lock(link, free, this::room)).entrySet()) {
+    // Finding a row by its only link has already shown that nobody else owns it.
+    String found = table.links.size() == 1 ? unreferred(table) : free;
+    for (var part : LockedRow.byTable(lock("delete", link, found, this::room)).entrySet()) {
       String delete =
           "DELETE FROM ONLY %s t WHERE %s AND %s RETURNING t.ctid::text"
               .formatted(part.getKey().name(), LockedRow.AT_PLACES, free);
@@ -181,11 +206,29 @@ final class Sweeper {
     }
   }
 
+  /**
+   * Locking doubles the work, and rows that nothing can share or refer to need no second look. A
+   * subject's first batch locks them even so, in order not to wait for someone else's lock.
+   */
+  private void deleteUnlocked(Link.Direct link) throws SQLException {
+    for (Table part : tables.values()) {
+      Targets open = open(this::room, targets.from());
+      String rows = left.from(link, "ONLY " + part.name()) + " AND " + due(link);
+      if (part.root() == link.table()
+          && !open.query(sql, ANY.formatted(rows), row -> true).isEmpty()) {
+        open.query(
+            sql,
+            DELETE.formatted(part.name(), rows, link.subject("t")),
+            row -> changed.merge(open.list().get(row.getInt(1)), row.getLong(2), Long::sum));
+      }
+    }
+  }
+
   /** What is left of a subject that still has room is a loop or a chain, which goes as a whole. */
   private void deleteLoops(List<Link> links) throws SQLException {
     List<LockedRow> rows = new ArrayList<>();
     for (Link link : links) {
-      rows.addAll(lock(link, ownerless(link), target -> Long.MAX_VALUE));
+      rows.addAll(lock("loops", link, ownerless(link), target -> Long.MAX_VALUE));
     }
     CycleRemoval.delete(sql, schema, rows).forEach(this::count);
   }
@@ -205,32 +248,61 @@ final class Sweeper {
                 .formatted(key.from(), key.refers("r", "t")));
   }
 
-  private List<LockedRow> lock(Link link, String condition, ToLongFunction<Target> most)
+  private List<LockedRow> lock(
+      String purpose, Link link, String condition, ToLongFunction<Target> most)
       throws SQLException {
-    List<Target> open = targets.list().stream().filter(target -> room(target) > 0).toList();
+    String relation = link.table().name;
+    if (cursors == null || !(link instanceof Link.Via via)) {
+      String query = LOCK.formatted("''", left.from(link, relation), due(link), condition);
+      return distinct(locked(open(most, targets.from()), query, new HashMap<>()));
+    }
+    String step = purpose + " " + link.table().id + " " + link.number();
+    Targets open = open(most, target -> cursors.at(target, step));
+    Map<Target, String> lastKeys = new HashMap<>();
     String query =
         LOCK.formatted(
-            left.from(link, link.table().name),
-            link instanceof Link.Direct direct
-                ? NOT_REOPENED.formatted(claims.generation(direct, "t"))
-                : "true",
-            retention.kept(link.table(), "t"),
-            condition);
+            "encode(k.\" hash\", 'hex')", left.fromHints(via, relation), due(link), condition);
+    List<LockedRow> rows = locked(open, query, lastKeys);
+    Multiset<Target> found = HashMultiset.create(Lists.transform(rows, LockedRow::owner));
+    for (Target target : open.list()) {
+      boolean full = found.count(target) >= most.applyAsLong(target);
+      cursors.move(target, step, full ? lastKeys.getOrDefault(target, "") : KeyCursors.END);
+    }
+    return distinct(rows);
+  }
+
+  private List<LockedRow> locked(Targets open, String query, Map<Target, String> lastKeys)
+      throws SQLException {
+    return open.query(
+        sql,
+        query,
+        row -> {
+          Table table = tables.get(row.getLong(2));
+          if (table == null) {
+            throw new SQLException("A partition was added during the sweep");
+          }
+          Target owner = open.list().get(row.getInt(1));
+          lastKeys.put(owner, row.getString(4));
+          return new LockedRow(table, row.getString(3), owner);
+        });
+  }
+
+  /** Two erased owners of one row both find it. */
+  private static List<LockedRow> distinct(List<LockedRow> rows) {
     Set<String> seen = new HashSet<>();
-    List<LockedRow> rows =
-        new Targets(open, most, targets.places())
-            .query(
-                sql,
-                query,
-                row -> {
-                  Table table = tables.get(row.getLong(2));
-                  if (table == null) {
-                    throw new SQLException("A partition was added during the sweep");
-                  }
-                  return new LockedRow(table, row.getString(3), open.get(row.getInt(1)));
-                });
-    // Two erased owners of one row both find it.
     return rows.stream().filter(row -> seen.add(row.id())).toList();
+  }
+
+  /** That the row {@code t} is neither kept nor a reopened subject's new one. */
+  private String due(Link link) {
+    String notKept = "NOT " + retention.kept(link.table(), "t");
+    return link instanceof Link.Direct direct
+        ? NOT_REOPENED.formatted(claims.generation(direct, "t")) + " AND " + notKept
+        : notKept;
+  }
+
+  private Targets open(ToLongFunction<Target> most, Function<Target, String> from) {
+    return new Targets(targets.list().stream().filter(each -> room(each) > 0).toList(), most, from);
   }
 
   private void count(LockedRow row) {

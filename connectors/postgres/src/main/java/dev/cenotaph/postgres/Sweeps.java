@@ -4,11 +4,10 @@ import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A sweep's two transactions: the join keys first, and then a batch of rows. Engine loop only. */
 final class Sweeps {
@@ -33,7 +32,7 @@ final class Sweeps {
   /**
    * Those whose last batch was full. Recording all their keys again for each would be quadratic.
    */
-  private final Set<Target> underWay = new HashSet<>();
+  private final KeyCursors underWay = new KeyCursors();
 
   Sweeps(Database.Link link) {
     this.link = link;
@@ -48,13 +47,13 @@ final class Sweeps {
           (a, b) -> a.throughGeneration() > b.throughGeneration() ? a : b);
     }
     Targets targets = Targets.of(List.copyOf(widest.values()));
-    Targets fresh =
-        Targets.of(targets.list().stream().filter(each -> !underWay.remove(each)).toList());
-    Map<Target, Long> changed = batch(targets, fresh, limit, false);
+    KeyCursors cursors = underWay.take(targets.list());
+    Targets fresh = Targets.of(targets.list().stream().filter(each -> !cursors.has(each)).toList());
+    Map<Target, Long> changed = batch(targets, fresh, limit, cursors);
     changed.forEach(
         (target, rows) -> {
           if (rows >= limit) {
-            underWay.add(target);
+            underWay.keep(target, cursors);
           }
         });
     long[] counts = new long[asked.size()];
@@ -69,7 +68,7 @@ final class Sweeps {
    * Sweeps the rows at the targets' places, which an index may not lead to, and drops the hints.
    */
   long sweepPlaces(Targets targets) throws IOException {
-    Map<Target, Long> changed = batch(targets, targets, Integer.MAX_VALUE, true);
+    Map<Target, Long> changed = batch(targets, targets, Integer.MAX_VALUE, null);
     link.transaction(
         sql -> {
           JoinKeys.dropHints(sql, targets.subjects());
@@ -78,8 +77,11 @@ final class Sweeps {
     return changed.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private Map<Target, Long> batch(Targets targets, Targets unrecorded, int limit, boolean byPlace)
+  /** With no cursors, it looks at the targets' places. */
+  private Map<Target, Long> batch(
+      Targets targets, Targets unrecorded, int limit, @Nullable KeyCursors cursors)
       throws IOException {
+    boolean byPlace = cursors == null;
     Schema schema =
         link.transaction(
             sql -> {
@@ -96,7 +98,7 @@ final class Sweeps {
     return link.transaction(
         sql -> {
           Map<String, Long> before = insertedElsewhere(sql);
-          Sweeper sweeper = new Sweeper(sql, schema, targets, limit, byPlace);
+          Sweeper sweeper = new Sweeper(sql, schema, targets, limit, cursors);
           sql.followIndexes();
           Map<Target, Long> changed = sweeper.sweep();
           if (!byPlace) {

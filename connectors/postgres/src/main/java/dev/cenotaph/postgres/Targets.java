@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The subjects of a query, as its relation {@code w}. Each has its place in the list as {@code n},
  * and its id as every type of subject column would read it, so that an index can find its rows.
+ *
+ * @param from where to look: a list of places, or the hash of the first join key
  */
-record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, String> places) {
+record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, String> from) {
   private static final String RELATION =
       """
       WITH w AS MATERIALIZED (SELECT * FROM unnest(?::integer[], ?::text[], ?::bigint[], ?::bigint[],
         ?::text[], ?::text[]::bigint[], ?::text[]::numeric[], ?::text[]::uuid[])
-        w (n, subject, through, room, places, as_bigint, as_numeric, as_uuid))
+        w (n, subject, through, room, "from", as_bigint, as_numeric, as_uuid))
       """;
 
   private static final Pattern NUMBER =
@@ -74,7 +76,7 @@ record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, 
       subjects(),
       list.stream().mapToLong(Target::throughGeneration).toArray(),
       list.stream().mapToLong(room).toArray(),
-      texts(places),
+      texts(from),
       texts(target -> asInteger(target.subject())),
       texts(target -> NUMBER.matcher(target.subject()).matches() ? target.subject() : null),
       texts(target -> UUID.matcher(target.subject()).matches() ? target.subject() : null)

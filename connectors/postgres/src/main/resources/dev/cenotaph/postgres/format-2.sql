@@ -75,7 +75,8 @@ CREATE TABLE cenotaph.key (
   released boolean NOT NULL DEFAULT false,
   PRIMARY KEY (hash, subject, generation)
 );
-CREATE INDEX ON cenotaph.key (subject, kind);
+-- On plain columns, the planner would use it for a look-up by hash, and read all of a subject's keys.
+CREATE INDEX ON cenotaph.key ((subject || ' ' || kind));
 
 -- No index finds a row by a hash, so the keys themselves wait here until the rows are verified to
 -- be gone. They reach no log and no base backup. If they are lost, a scan finds them again.

@@ -65,6 +65,22 @@ class JoinedRowsTest extends AttachedBank {
   }
 
   @Test
+  void aSubjectWithManyKeysIsSweptInFullBatches() throws Exception {
+    sql(
+        app,
+        """
+        INSERT INTO bills SELECT n, 1 FROM generate_series(100, 399) n;
+        INSERT INTO items SELECT n FROM generate_series(100, 399) n, generate_series(1, 3)""");
+    fence("1", 2);
+
+    for (int batch = 0; batch < 12; batch++) {
+      assertThat(sweep("1", 100)).isEqualTo(100);
+    }
+    assertThat(sweep("1", 100)).isEqualTo(7);
+    assertThat(List.of(left("1"), count("2"))).containsExactly(0L, 5L);
+  }
+
+  @Test
   void aLateWriteIsRefusedAndAuditedBeforeAndAfterTheLinkHasGone() throws Exception {
     List<String> late =
         List.of(
