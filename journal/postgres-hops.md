@@ -1,0 +1,50 @@
+# What ownership by joins costs in PostgreSQL
+
+The design is in [postgres-ownership.md](postgres-ownership.md). All figures are from PostgreSQL 15.18, on a 32-core machine at
+load averages of 20 to 110. Only figures in one row can be compared.
+
+## Keeping a subject column as cheap as it was
+
+The first release's SQL was installed under other names in the same database, and pgbench interleaved the tables at random, with
+one client and no sync. Each figure is the mean of the middle half, in microseconds.
+
+| First attempt | Unfenced | First release | New | One join | Two joins |
+|---|---|---|---|---|---|
+| Select | 52 | 73 | 74 | 91 | 107 |
+| Select, not prepared | 84 | 147 | 154 | 268 | 335 |
+| Insert | 66 | 95 | 102 | 127 | 142 |
+| Insert 100 | 991 | 1,509 | 1,503 | 4,338 | 5,633 |
+| Update | 70 | 113 | 123 | 174 | 199 |
+
+We had guessed that one more condition in a trigger's `WHEN` was free. PostgreSQL parses and prepares it for every statement.
+
+| Change | Effect, against the first release in the same run |
+|---|---|
+| Separate insert and update triggers; an update that leaves its subject alone is judged only when its row is read | Insert 74.3 against 74.7, update 144.5 against 147.6 |
+| One `SECURITY DEFINER` function for the snapshot check, in place of a cheap one and a privileged one | A further 0.7 on an insert, and 2 on an update |
+| The fences' table with an empty policy, in place of a view of it | 131.5 against 133.3 for an unprepared select; with the view, 141.9 |
+
+After these, prepared statements were within 1% of the first release, and batches 2% faster. Unprepared selects were still 3%
+slower, so the policy now compares one stored column; that change was not measured alone. Updates by roles that bypass row-level
+security stayed 5% slower, because they prepare the longer `WHEN` and run the trigger too. The bench with many clients, whose
+figures are in the manual, gave medians of 0.98 to 1.08 times the first release's CPU, with single rounds from 0.87 to 1.26.
+
+## Long joins
+
+A policy's joins count towards the cost of every plan. With several links two or three joins deep, an update of a ten-row table
+with no indexes took about a second, which we put down to `jit_above_cost`. More than two joins now go into a function.
+
+## A subject with many keys
+
+One subject with 100,000 accounts and 200,000 entries was not erased in 200 s. There were two causes.
+
+- The padding rows told the planner that a subject has one recorded key, so it looked keys up by subject and filtered by hash.
+  That index is now on an expression, which only the query that wants it can use.
+- Each batch judged all the keys again from the first. The sweep now keeps its place in the order of their hashes.
+
+The same subject now takes 4 s for its keys and first batch, 0.3 s for each of 18 more batches, and 3 s to verify.
+
+## Locking before deleting
+
+Locking and then deleting 16,384 rows took 45 to 56 ms, against 23 to 26 ms for deleting them. A subject of 2M rows took 22 and
+25 s. Rows that nothing can share or refer to are now deleted unlocked after a subject's first batch.
