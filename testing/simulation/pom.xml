@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>cenotaph-simulation</artifactId>
-  <description>Seeded simulation of the gate, saga, audit and authority</description>
+  <description>Seeded simulation of the gate, saga, audit, authority, write log and replication</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,11 @@
     <dependency>
       <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-authority</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <!-- testing/mutants/run starts single unit tests with it. -->

@@ -69,6 +69,9 @@ final class Convergence {
         eventually(
             Promise.NO_WRITE_IS_LOST,
             () -> run.rows().missingFrom(node).map(row -> node + " lacks " + row));
+        eventually(
+            Promise.REPLICA_MATCHES_PRIMARY,
+            () -> run.rows().strayIn(node).map(row -> node + " alone holds " + row));
       }
       run.rows().checkLog(node);
     }

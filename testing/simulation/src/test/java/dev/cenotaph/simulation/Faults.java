@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation;
 
+import dev.cenotaph.simulation.store.LogKeeper;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.simulation.authority.AuthorityHost;
@@ -28,6 +29,10 @@ final class Faults {
   /** Gives its victim, or null if it cannot strike now. */
   private record Fault(String name, Supplier<Object> strike) {}
 
+  private interface LogSwap {
+    boolean strike(LogKeeper logs, boolean withDataAndBackups, Duration downtime);
+  }
+
   private final Simulation run;
   private final World world;
   private final Cluster cluster;
@@ -37,6 +42,7 @@ final class Faults {
           new Fault("store node crashes", () -> crash(store())),
           new Fault("everything crashes", this::crashAll),
           new Fault("power cut armed for the next sync", this::doomSync),
+          new Fault("power cut armed for a sync of the log", this::doomLog),
           new Fault("process pauses", this::pauseProcess),
           new Fault("one loop pauses", this::pauseLoop),
           new Fault("followers stop applying", () -> ambushes().holdBackFollowers()),
@@ -49,6 +55,8 @@ final class Faults {
           new Fault("store restored from a backup", () -> rewind(StoreHost::restoreBackup)),
           new Fault("old store disk", () -> rewind(StoreHost::restoreOldDisk)),
           new Fault("empty store disk", () -> rewind(StoreHost::wipe)),
+          new Fault("lost write log", () -> swapLog(LogKeeper::lose)),
+          new Fault("old write log", () -> swapLog(LogKeeper::rollBack)),
           new Fault("sweeps are late after a restore", () -> ambushes().delaySweepsAfterARestore()),
           new Fault("duplicate store process", () -> duplicate(store())),
           new Fault("store restarts with another lease", this::changeLease),
@@ -90,6 +98,7 @@ final class Faults {
       node.disks().spool().setFull(false);
       node.disks().spool().setDoomed(false);
       node.disks().fences().setDoomed(false);
+      node.disks().log().setDoomed(false);
     }
     cluster.hosts().forEach(Host::start);
   }
@@ -147,6 +156,22 @@ final class Faults {
     StoreHost node = store();
     (world.chance(0.5) ? node.disks().spool() : node.disks().fences()).setDoomed(true);
     return node;
+  }
+
+  /** Sometimes the node restarts first, so that the cut falls among the syncs of its start. */
+  private Object doomLog() {
+    StoreHost node = store();
+    if (world.chance(0.3)) {
+      node.crash(Duration.ZERO);
+      node.start();
+    }
+    node.disks().log().doomAfter(world.random().nextInt(8));
+    return node;
+  }
+
+  private Object swapLog(LogSwap swap) {
+    StoreHost node = store();
+    return swap.strike(node.logs(), world.chance(0.6), world.between(5, 1000)) ? node : null;
   }
 
   private Object pauseProcess() {

@@ -1,17 +1,27 @@
 package dev.cenotaph.system;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.ThreadLoop;
 import java.io.File;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -99,6 +109,43 @@ class ModuleBoundariesTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
+  /** The simulation runs these packages as they are, so it must control all that they touch. */
+  @Test
+  void theWriteLogAndReplicationHaveNoClockThreadChanceFileOrNetworkOfTheirOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.cenotaph.store.log", "dev.cenotaph.store.replication")
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAnyPackage(
+                    "io.grpc..",
+                    "java.net..",
+                    "java.nio.file..",
+                    "java.nio.channels..",
+                    "java.util.concurrent.locks..",
+                    "dev.cenotaph.store.data",
+                    "dev.cenotaph.store.primary",
+                    "dev.cenotaph.store.replica")
+                .or(JavaClass.Predicates.assignableTo(Random.class))
+                .or(
+                    JavaClass.Predicates.belongToAnyOf(
+                        Thread.class,
+                        ThreadLoop.class,
+                        Executors.class,
+                        Uninterruptibles.class,
+                        UUID.class,
+                        Instant.class,
+                        File.class,
+                        FolderDisk.class,
+                        DurableFiles.class,
+                        Fatal.class)))
+        .orShould()
+        .callMethodWhere(
+            target(
+                nameMatching("nanoTime|currentTimeMillis|\\w+Async|orTimeout|completeOnTimeout")))
         .check(PRODUCT);
   }
 

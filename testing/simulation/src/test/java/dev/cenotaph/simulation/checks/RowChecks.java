@@ -98,9 +98,18 @@ public final class RowChecks {
     return firstMissing(acceptedByNode.get(source.name()), node.program().engine().rows().values());
   }
 
-  /** Every row passes through a log, which is never trimmed here. */
+  /** A live row that a replica holds and its primary does not. */
+  public Optional<Row> strayIn(StoreHost node) {
+    return node.primary() == null
+        ? Optional.empty()
+        : firstMissing(
+            node.program().engine().rows().values().stream().filter(row -> !row.planted()).toList(),
+            node.primary().program().engine().rows().values());
+  }
+
+  /** Every row passes through a log, so one that was never logged left nothing anywhere. */
   public void checkLog(StoreHost node) {
-    Optional<Row> left = node.disks().logged().filter(declined::contains).findFirst();
+    Optional<Row> left = node.logs().everLogged().stream().filter(declined::contains).findFirst();
     world.require(left.isEmpty(), Promise.REFUSED_WRITE_LEAVES_NOTHING, "%s logged %s", node, left);
   }
 

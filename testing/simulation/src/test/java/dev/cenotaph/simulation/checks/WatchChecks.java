@@ -100,7 +100,7 @@ public final class WatchChecks {
     if (told.getPurgedAtMs() != 0 && !told.getRetired()) {
       world.count("state: erasure reported purged");
       Optional<Row> left =
-          remains(node)
+          Stream.concat(remains(node), node.program().rowsInLog())
               .filter(row -> !row.planted() && row.subject().equals(erasure.getSubject()))
               .filter(row -> row.generation() <= erasure.getGeneration())
               .findFirst();

@@ -1,5 +1,7 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.replication.Snapshot;
 import dev.cenotaph.core.Positions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -7,15 +9,15 @@ import java.util.stream.Stream;
 /**
  * What a data folder or a backup durably holds.
  *
- * @param marker the number of log records that the rows reflect
+ * @param marker how much of which log the rows reflect
  * @param residue removed rows whose bytes are still in the files
  */
 public record DataFolder(
-    List<Row> rows, int marker, Positions progress, List<Row> residue, Positions purged) {
+    List<Row> rows, LogMarker marker, Positions progress, List<Row> residue, Positions purged) {
   static final DataFolder EMPTY =
-      new DataFolder(List.of(), 0, Positions.NONE, List.of(), Positions.NONE);
+      new DataFolder(List.of(), LogMarker.NONE, Positions.NONE, List.of(), Positions.NONE);
 
-  DataFolder holding(List<Row> now, int newMarker, Positions newProgress) {
+  DataFolder holding(List<Row> now, LogMarker newMarker, Positions newProgress) {
     return new DataFolder(now, newMarker, newProgress, residue, purged);
   }
 
@@ -34,5 +36,18 @@ public record DataFolder(
 
   DataFolder purgedOf(Positions swept) {
     return new DataFolder(rows, marker, progress, List.of(), swept);
+  }
+
+  /** As a replica gets it. The checks expect a planted row only on the node where it was put. */
+  DataFolder asSeed() {
+    return new DataFolder(unplanted(rows), marker, progress, unplanted(residue), purged);
+  }
+
+  Snapshot snapshot() {
+    return new Snapshot("backup at " + marker.offset(), marker, 0);
+  }
+
+  private static List<Row> unplanted(List<Row> some) {
+    return some.stream().filter(row -> !row.planted()).toList();
   }
 }

@@ -19,13 +19,17 @@ final class SimCustody implements RowScan, Purger {
   private final SimEngine engine;
   private final StoreDisks disks;
   private final StoreHost host;
+  private final SimData data;
+  private final SimRole role;
   private boolean scanned;
 
-  SimCustody(World world, SimEngine engine, StoreHost host) {
+  SimCustody(World world, StoreProcess process, SimData data, SimRole role) {
     this.world = world;
-    this.engine = engine;
-    this.host = host;
-    disks = host.disks();
+    this.data = data;
+    this.role = role;
+    engine = process.engine();
+    host = process.host();
+    disks = process.disks();
   }
 
   Custody custody() {
@@ -86,12 +90,17 @@ final class SimCustody implements RowScan, Purger {
   @Override
   public void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException {
     engine.failIfFlaky();
+    if (!data.opened()) {
+      throw new IOException("The node's data has not caught up, so it cannot purge");
+    }
+    data.checkpoint();
+    role.purge(swept, tombstones);
     world.count("state: node purges");
     disks.data = disks.data.purgedOf(swept);
   }
 
   @Override
   public Positions purged() {
-    return disks.data.purged();
+    return role.purgedOf(disks.data.purged());
   }
 }

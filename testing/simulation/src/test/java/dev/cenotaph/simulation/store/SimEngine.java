@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.engines.LogMarker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.core.Positions;
@@ -31,7 +32,6 @@ public final class SimEngine implements Engine, Verifier {
   private final ListMultimap<String, Row> rows = ArrayListMultimap.create();
   private final Set<Row> sweptSinceCommit = new HashSet<>();
   private final Set<Row> removedByPatrol;
-  private int applied;
   private long changes;
 
   SimEngine(World world, StoreDisks disks, Ailments ailments, Set<Row> removedByPatrol) {
@@ -39,7 +39,7 @@ public final class SimEngine implements Engine, Verifier {
     this.world = world;
     this.disks = disks;
     this.ailments = ailments;
-    apply(disks.data.rows(), disks.data.marker());
+    apply(disks.data.rows());
   }
 
   /** The raw rows, beneath any filter. */
@@ -52,18 +52,13 @@ public final class SimEngine implements Engine, Verifier {
     return changes;
   }
 
-  int applied() {
-    return applied;
-  }
-
-  void apply(List<Row> writes, int through) {
+  void apply(List<Row> writes) {
     writes.forEach(row -> rows.put(row.subject(), row));
-    applied = through;
     changes++;
   }
 
   void plant(List<Row> planted) {
-    apply(planted, applied);
+    apply(planted);
     disks.data = disks.data.holding(Stream.concat(disks.data.rows().stream(), planted.stream()));
   }
 
@@ -84,12 +79,12 @@ public final class SimEngine implements Engine, Verifier {
     return found.isPresent();
   }
 
-  DataFolder snapshot() {
+  DataFolder snapshot(LogMarker applied) {
     return disks.data.holding(List.copyOf(rows.values()), applied, progress());
   }
 
-  void checkpoint() {
-    disks.data = snapshot();
+  void checkpoint(LogMarker applied) {
+    disks.data = snapshot(applied);
     changes++;
   }
 

@@ -1,23 +1,31 @@
 package dev.cenotaph.simulation.store;
 
+import com.google.common.collect.Iterables;
+import dev.cenotaph.engines.LogMarker;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.List;
 import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.World;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-
+import dev.cenotaph.store.replication.StoredData;
+import dev.cenotaph.store.replication.Snapshot;
 /** All that outlasts a store process. */
-public final class StoreDisks {
-  record Logged(Row row, long fencePosition) {}
+public final class StoreDisks implements StoredData {
+  private static final int RETAINED = 2;
 
-  final List<Logged> log = new ArrayList<>();
-  int synced;
   DataFolder data = DataFolder.EMPTY;
+  List<DataFolder> backups = List.of();
+  SimDisk log = SimDisk.writingInAnyOrder();
   SimDisk fences = new SimDisk();
   SimDisk spool = new SimDisk();
 
   public DataFolder data() {
     return data;
+  }
+
+  /** Holds a primary's write log, or what a replica has received. */
+  public SimDisk log() {
+    return log;
   }
 
   public SimDisk fences() {
@@ -28,16 +36,32 @@ public final class StoreDisks {
     return spool;
   }
 
-  public Stream<Row> logged() {
-    return log.stream().map(Logged::row);
+  @Override
+  public LogMarker marker() {
+    return data.marker();
+  }
+
+  @Override
+  public Optional<Snapshot> newestBackup() {
+    return backups.stream().reduce((older, newer) -> newer).map(DataFolder::snapshot);
+  }
+
+  @Override
+  public void restoreNewestBackup() {
+    data = Iterables.getLast(backups);
+  }
+
+  void keep(DataFolder backup) {
+    int dropped = Math.max(0, backups.size() + 1 - RETAINED);
+    backups = Stream.concat(backups.stream().skip(dropped), Stream.of(backup)).toList();
   }
 
   /** The disks as a crash at this moment would leave them. */
   StoreDisks afterCrash(World world) {
     StoreDisks left = new StoreDisks();
-    left.synced = world.random().nextInt(synced, log.size() + 1);
-    left.log.addAll(log.subList(0, left.synced));
     left.data = data;
+    left.backups = backups;
+    left.log = log.afterCrash(world);
     left.fences = fences.afterCrash(world);
     left.spool = spool.afterCrash(world);
     return left;

@@ -27,6 +27,7 @@ public final class StoreHost extends Host {
   private final List<StoreDisks> images = new ArrayList<>();
   private final List<StoreProcess> abandoned = new ArrayList<>();
   private final Set<Row> removedByPatrol = new HashSet<>();
+  private final LogKeeper logs;
   private StoreDisks disks = new StoreDisks();
   private DataFolder original = DataFolder.EMPTY;
   private Identity identity;
@@ -47,6 +48,7 @@ public final class StoreHost extends Host {
     this.identity = identity;
     this.settings = settings;
     this.primary = primary;
+    logs = new LogKeeper(world, this);
     world.always(() -> program.noteCondition());
   }
 
@@ -68,6 +70,10 @@ public final class StoreHost extends Host {
 
   public StoreDisks disks() {
     return disks;
+  }
+
+  public LogKeeper logs() {
+    return logs;
   }
 
   public StoreProcess program() {
@@ -114,14 +120,20 @@ public final class StoreHost extends Host {
   /** Takes a backup if the node runs, and keeps an image of its disks. */
   public void backUp() {
     if (process().alive()) {
-      backups.add(program.engine().snapshot());
+      backups.add(program.data().snapshot());
     }
-    images.add(disks.afterCrash(world));
+    StoreDisks image = disks.afterCrash(world);
+    images.add(image);
+    logs.keepImage(image);
   }
 
   public void restoreBackup(Duration downtime) {
+    restoreFrom(backups.isEmpty() ? original : world.pick(backups), downtime);
+  }
+
+  void restoreFrom(DataFolder backup, Duration downtime) {
     rewind(downtime);
-    disks.data = backups.isEmpty() ? original : world.pick(backups);
+    disks.data = backup;
   }
 
   /** Brings back an earlier data folder and copy of the fences. The log and spool live apart. */
@@ -179,7 +191,11 @@ public final class StoreHost extends Host {
     return settings;
   }
 
-  private void rewind(Duration downtime) {
+  DataFolder original() {
+    return original;
+  }
+
+  void rewind(Duration downtime) {
     crash(downtime);
     rewoundAt = Math.max(rewoundAt, world.now());
   }

@@ -1,5 +1,7 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.store.data.Answers;
+import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
@@ -11,7 +13,6 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.simulation.authority.SimLink;
-import dev.cenotaph.simulation.store.StoreDisks.Logged;
 import dev.cenotaph.simulation.world.Endpoint;
 import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimLoop;
@@ -26,27 +27,23 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 
 /**
- * The production {@link Participant} in a stand-in store. A write is answered once its log record
- * is synced and is applied later; a start replays the log; a replica replays its primary's.
+ * The production {@link Participant}, write log and replication around a stand-in engine.
  */
 public final class StoreProcess implements Endpoint {
   private static final Duration UPKEEP = Duration.ofMillis(250);
-  private static final Duration FOLLOW = Duration.ofMillis(100);
 
   private final World world;
   private final StoreHost host;
   private final Identity identity;
   private final StoreDisks disks;
   private final SimLoop inbox;
-  private final SimLoop logLoop;
   private final SimLoop engineLoop;
   private final SimLoop readLoop;
   private final SimEngine engine;
+  private final SimRole role;
+  private final SimData data;
   private Participant participant;
   private Condition lastCondition = Condition.STARTING;
-  private CompletableFuture<Void> newestApplied = CompletableFuture.completedFuture(null);
-  private int replayed;
-  private boolean opening;
 
   StoreProcess(World world, StoreHost host, SimProcess process) {
     this.world = world;
@@ -54,11 +51,11 @@ public final class StoreProcess implements Endpoint {
     identity = host.identity();
     disks = host.disks();
     inbox = process.loop("network");
-    logLoop = process.loop("log");
     engineLoop = process.loop("engine");
     readLoop = process.loop("reads");
+    role = host.primary() == null ? new SimPrimary(world, this) : new SimReplica(world, this);
     engine = new SimEngine(world, disks, host.ailments(), host.removedByPatrol());
-    replayed = engine.applied();
+    data = new SimData(world, engine, disks, engineLoop, role.values());
     inbox.execute(this::start);
   }
 
@@ -83,6 +80,21 @@ public final class StoreProcess implements Endpoint {
     return participant == null ? Condition.STARTING : participant.condition();
   }
 
+  /** Every row of which a primary's log holds anything on disk. */
+  public Stream<Row> rowsInLog() {
+    return role instanceof SimPrimary primary && data.opened()
+        ? disks.log.inspect(primary::rowsInFiles)
+        : Stream.empty();
+  }
+
+  SimPrimary asPrimary() {
+    return (SimPrimary) role;
+  }
+
+  SimData data() {
+    return data;
+  }
+
   long incarnation() {
     return participant == null ? 0 : participant.status().incarnation();
   }
@@ -94,9 +106,7 @@ public final class StoreProcess implements Endpoint {
 
   /** {@code served} runs at the moment that the gate lets any of the writes in. */
   public CompletableFuture<List<Verdict>> write(List<Row> writes, Runnable served) {
-    Batch batch = new Batch(writes, served);
-    participant.gate().write(batch);
-    return batch.answer;
+    return asPrimary().write(writes, served);
   }
 
   /** {@code served} runs at the moment that the gate lets the read in. */
@@ -106,7 +116,7 @@ public final class StoreProcess implements Endpoint {
         .read(
             filter -> {
               served.run();
-              return newestApplied.thenApplyAsync(
+              return data.applier().caughtUp().thenApplyAsync(
                   caughtUp ->
                       engine.rows().get(subject).stream()
                           .filter(row -> filter.shows(subject, row.generation()))
@@ -126,6 +136,7 @@ public final class StoreProcess implements Endpoint {
   }
 
   private void start() {
+    role.begin(data);
     Environment env =
         new Environment(
             inbox.process()::loop,
@@ -135,141 +146,33 @@ public final class StoreProcess implements Endpoint {
             new SimLink(world.network(), inbox, host.authorities(), host.relay()),
             world.random(),
             new CompositeMeterRegistry());
-    Custody custody = new SimCustody(world, engine, host).custody();
+    Custody custody = new SimCustody(world, this, data, role).custody();
     participant =
         Participant.start(
             identity, host.settings(), env, new Participant.Storage(engine, engine, custody));
+    data.attach(participant);
+    role.start(data, participant);
     engineLoop.every(UPKEEP, this::upkeep);
-    if (host.primary() == null) {
-      replay(replayed, logAfter(replayed));
-    } else {
-      logLoop.every(FOLLOW, this::follow);
-    }
   }
 
   private void upkeep() {
     if (world.chance(0.2)) {
-      engine.checkpoint();
+      data.checkpoint();
     }
     if (condition() == Condition.SUPERSEDED && world.chance(0.5)) {
       inbox.process().kill();
+    } else {
+      role.maintain();
     }
   }
 
   void noteCondition() {
+    if (role instanceof SimPrimary primary) {
+      primary.checkOpening();
+    }
     if (condition() != lastCondition) {
       lastCondition = condition();
       world.note("state: node is " + lastCondition, host, participant.status());
-    }
-  }
-
-  private List<Logged> logAfter(int offset) {
-    return List.copyOf(disks.log.subList(offset, disks.synced));
-  }
-
-  private void follow() {
-    int offset = replayed;
-    Network network = world.network();
-    network.send(
-        inbox,
-        host.primary().address(),
-        primary -> {
-          // A real replica tells a log that was left behind by its epoch.
-          if (!primary.abandoned()) {
-            List<Logged> records = primary.logAfter(offset);
-            network.reply(primary.inbox, inbox, () -> replay(offset, records));
-          }
-        });
-  }
-
-  private void replay(int offset, List<Logged> records) {
-    if (offset != replayed) {
-      return;
-    }
-    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    for (List<Logged> part : Lists.partition(records, world.random().nextInt(1, 20))) {
-      replayed += part.size();
-      int through = replayed;
-      done =
-          participant
-              .gate()
-              .replay(
-                  part.stream().map(Logged::row).toList(),
-                  part.stream().mapToLong(Logged::fencePosition).max().orElseThrow(),
-                  live -> {
-                    if (live.size() < part.size()) {
-                      world.count("state: replay refuses records");
-                    }
-                    return apply(live, through);
-                  });
-    }
-    if (!opening) {
-      opening = true;
-      done.thenRun(participant::open);
-    }
-  }
-
-  private CompletableFuture<Void> apply(List<Row> rows, int through) {
-    newestApplied = CompletableFuture.runAsync(() -> engine.apply(rows, through), engineLoop);
-    return newestApplied;
-  }
-
-  private final class Batch implements Writes<Row> {
-    private final List<Row> writes;
-    private final Runnable served;
-    private final List<Verdict> verdicts = new ArrayList<>();
-    private final CompletableFuture<List<Verdict>> answer = new CompletableFuture<>();
-
-    Batch(List<Row> writes, Runnable served) {
-      this.writes = writes;
-      this.served = served;
-    }
-
-    @Override
-    public List<Row> writes() {
-      return writes;
-    }
-
-    @Override
-    public long bytes() {
-      return 100L * writes.size();
-    }
-
-    @Override
-    public CompletionStage<?> admit(List<Row> admitted, long fencePosition) {
-      served.run();
-      CompletableFuture<Void> stored = new CompletableFuture<>();
-      logLoop.execute(
-          () -> {
-            admitted.forEach(row -> disks.log.add(new Logged(row, fencePosition)));
-            int through = disks.log.size();
-            logLoop.pause(world.between(0.2, 20));
-            logLoop.execute(
-                () -> {
-                  disks.synced = through;
-                  apply(admitted, through).thenAccept(stored::complete);
-                  admitted.forEach(row -> give(new Verdict.Accepted(row, !abandoned())));
-                });
-          });
-      return stored;
-    }
-
-    @Override
-    public void refuse(Row write, Refused refused) {
-      give(new Verdict.Declined(write, refused, StoreProcess.this));
-    }
-
-    @Override
-    public void turnAway(List<Row> unjudged, String why) {
-      world.count("state: write turned away: " + why);
-      unjudged.forEach(row -> give(new Verdict.TurnedAway(row)));
-    }
-
-    private void give(Verdict verdict) {
-      verdicts.add(verdict);
-      if (verdicts.size() == writes.size()) {
-        answer.complete(verdicts);
-      }
     }
   }
 }

@@ -19,6 +19,14 @@ public enum Promise {
   BYSTANDERS_WRITE,
   /** An accepted write stays until its generation is erased. */
   NO_WRITE_IS_LOST,
+  /** An engine gets each record once, with the value that was written. */
+  RECORD_IS_APPLIED_ONCE,
+  /** No primary serves on a log that lacks a write which the authority had recorded. */
+  SHORT_LOG_STAYS_OUT,
+  /** A primary stays out only if its log was taken or outrun. No crash, trim or purge does that. */
+  SOUND_LOG_SERVES,
+  /** Once faults heal, a replica holds no live row that its primary lacks. */
+  REPLICA_MATCHES_PRIMARY,
   /** A generation rises only if an operator asked for that very step, and the intent is saved. */
   ONLY_WHAT_WAS_ASKED,
   /** Neither a generation nor an erasure's id that was told is ever taken back. */

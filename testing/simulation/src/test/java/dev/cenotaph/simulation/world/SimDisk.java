@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.world;
 
+import java.util.function.Supplier;
 import com.google.common.primitives.Bytes;
 import dev.cenotaph.core.Disk;
 import java.io.IOException;
@@ -144,6 +145,15 @@ public final class SimDisk implements Disk {
   /** The power fails during the sync that follows this many. */
   public void doomAfter(int syncs) {
     device.syncsLeft = syncs;
+  }
+
+  /** Lets a check run code that syncs, without bringing a power cut nearer. */
+  public <T> T inspect(Supplier<T> check) {
+    int syncsLeft = device.syncsLeft;
+    device.syncsLeft = Integer.MAX_VALUE;
+    T result = check.get();
+    device.syncsLeft = syncsLeft;
+    return result;
   }
 
   /** The disk as a crash at this moment would leave it. */

@@ -1,0 +1,127 @@
+package dev.cenotaph.simulation.store;
+
+import java.util.concurrent.atomic.AtomicLong;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Change;
+import java.util.List;
+import dev.cenotaph.simulation.world.SimLoop;
+import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.replication.OpenData;
+import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.replication.Applier;
+/** A {@link SimEngine} behind the production applier and replayer. */
+final class SimData implements OpenData {
+  private final World world;
+  private final SimEngine engine;
+  private final StoreDisks disks;
+  private final SimValues values;
+  private final Applier applier;
+  private Participant participant;
+  private Replayer replayer;
+  private long epochId;
+  private boolean opened;
+
+  SimData(World world, SimEngine engine, StoreDisks disks, SimLoop engineLoop, SimValues values) {
+    this.world = world;
+    this.engine = engine;
+    this.disks = disks;
+    this.values = values;
+    epochId = disks.marker().logId();
+    applier = new Applier(this::apply, engineLoop, disks.marker().offset(), () -> {});
+  }
+
+  void attach(Participant started) {
+    participant = started;
+    var counts = new Replayer.Counts(new AtomicLong(), new AtomicLong());
+    replayer =
+        new Replayer(
+            started.gate(),
+            (changes, through) -> {
+              if (counts.refused().getAndSet(0) > 0) {
+                world.count("state: replay refuses records");
+              }
+              return applier.apply(changes, through);
+            },
+            counts,
+            applier.offset());
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  DataFolder snapshot() {
+    return engine.snapshot(applied());
+  }
+
+  /** Takes a backup that the node itself keeps. */
+  void backUp() {
+    disks.keep(snapshot());
+  }
+
+  @Override
+  public Replayer replayer() {
+    return replayer;
+  }
+
+  @Override
+  public long epochId() {
+    return epochId;
+  }
+
+  @Override
+  public void follow(long nextEpochId) {
+    if (nextEpochId != epochId) {
+      epochId = nextEpochId;
+      checkpoint();
+    }
+  }
+
+  @Override
+  public void followOn(long nextEpochId) {
+    epochId = nextEpochId;
+    DataFolder now = disks.data;
+    disks.data = now.holding(now.rows(), new LogMarker(epochId, checkpointOffset()), now.progress());
+  }
+
+  @Override
+  public long checkpointOffset() {
+    return disks.marker().offset();
+  }
+
+  @Override
+  public void checkpoint() {
+    engine.checkpoint(applied());
+  }
+
+  @Override
+  public void open() {
+    opened = true;
+    participant.open();
+  }
+
+  @Override
+  public boolean opened() {
+    return opened;
+  }
+
+  private LogMarker applied() {
+    return new LogMarker(epochId, applier.offset());
+  }
+
+  private void apply(List<Change> changes) {
+    for (Change change : changes) {
+      Row row = SimValues.row(change);
+      Row spelled = values.spelled(change);
+      world.require(
+          row.equals(spelled) && !engine.rows().containsEntry(row.subject(), row),
+          Promise.RECORD_IS_APPLIED_ONCE,
+          "%s is applied again, or with the value of %s",
+          row,
+          spelled);
+      engine.apply(List.of(row));
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package dev.cenotaph.simulation.store;
+
+import com.google.common.collect.Iterables;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.core.Io;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.IOException;
+import dev.cenotaph.simulation.world.SimProcess;
+import dev.cenotaph.simulation.world.SimLoop;
+import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogReader;
+import dev.cenotaph.store.log.LogEnvironment;
+import dev.cenotaph.store.log.LogFolder;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.log.RecordCodec;
+import dev.cenotaph.store.replication.LogRegistry;
+import dev.cenotaph.store.replication.LogFeed;
+import dev.cenotaph.store.replication.FeedStream;
+import dev.cenotaph.store.replication.PrimaryLog;
+import dev.cenotaph.store.replication.Recovery;
+import dev.cenotaph.store.replication.ReplicationException;
+import dev.cenotaph.store.replication.Retention;
+import dev.cenotaph.store.replication.Snapshot;
+import java.io.UncheckedIOException;
+
+/** The production write log, start and feed of a primary, on a simulated disk and loops. */
+final class SimPrimary implements SimRole {
+  private static final String WRITES = "writes";
+  private static final String PURGED = "purged";
+
+  private final World world;
+  private final StoreProcess process;
+  private final StoreHost host;
+  private final StoreDisks disks;
+  private final SimValues values;
+  private final SimLoop logLoop;
+  private final SimLoop feedLoop;
+  private final PrimaryLog log;
+  private final WriteLog opened;
+  private final long mustReach;
+  private SimData data;
+  private Participant participant;
+  private boolean served;
+  private long trimmedTo;
+
+  /** Recovers the disks, which may replace the data folder. */
+  SimPrimary(World world, StoreProcess process) {
+    this.world = world;
+    this.process = process;
+    host = process.host();
+    disks = process.disks();
+    values = new SimValues(() -> disks.log.folder(WRITES).folder(LogFolder.VALUES));
+    SimProcess running = process.inbox().process();
+    logLoop = running.loop("log");
+    feedLoop = running.loop("feed");
+    mustReach = host.logs().recordedOffset();
+    DataFolder before = disks.data;
+    Recovery.Result recovered =
+        Io.call(
+            () -> Recovery.recover(new LogFolder(disks.log, WRITES, values), disks, world.random()));
+    if (!disks.marker().equals(before.marker())) {
+      world.note("state: primary restores its newest backup", host, disks.marker());
+    }
+    log = new PrimaryLog(recovered, running.loop("log-start"), host.identity().store().shards());
+    opened = log.sound();
+    trimmedTo = opened == null ? 0 : opened.startOffset();
+  }
+
+  @Override
+  public SimValues values() {
+    return values;
+  }
+
+  @Override
+  public void begin(SimData open) {
+    data = open;
+    SimLoop preparer = logLoop.process().loop("log-prepare");
+    var env =
+        new LogEnvironment(logLoop, preparer, world.random(), host.logs().sizes(), nanos -> {});
+    Io.run(() -> log.begin(this::synced, env));
+  }
+
+  @Override
+  public void start(SimData open, Participant started) {
+    participant = started;
+    log.start(open, new Registry());
+  }
+
+  @Override
+  public void maintain() {
+    if (log.loss() != null && !process.abandoned() && world.chance(0.3)) {
+      world.note("state: primary stays out", host, log.loss());
+      host.logs().repair(log.loss(), participant.logMarks().atStart().getNow(null));
+    } else if (data.opened() && world.chance(0.3)) {
+      Retention retention = host.logs().retention();
+      List<Snapshot> backups = disks.backups.stream().map(DataFolder::snapshot).toList();
+      retention.trim(opened, backups, data.checkpointOffset());
+      if (opened.startOffset() > trimmedTo) {
+        trimmedTo = opened.startOffset();
+        world.note("state: log trimmed", host, trimmedTo);
+      }
+      if (retention.backupIsDue(opened, backups)) {
+        data.backUp();
+      }
+    }
+  }
+
+  /** To be called after every event, so that it sees the moment at which the node opens. */
+  void checkOpening() {
+    if (!served && data != null && data.opened()) {
+      served = true;
+      world.require(
+          opened.durableOffset() >= mustReach,
+          Promise.SHORT_LOG_STAYS_OUT,
+          "%s serves a log that ends at %d, though the authority had recorded %d",
+          host,
+          opened.durableOffset(),
+          mustReach);
+      if (!process.abandoned()) {
+        host.logs().forgetCopy();
+      }
+    }
+  }
+
+  /** The log, if it could be opened, whatever has been found out about it since. */
+  Optional<WriteLog> log() {
+    return Optional.ofNullable(opened);
+  }
+
+  /** Every row of which the log's files hold anything. */
+  Stream<Row> rowsInFiles() {
+    List<Change> records = new ArrayList<>();
+    try (LogReader reader = opened.readAfter(opened.startOffset())) {
+      for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
+        for (Frame frame : frames) {
+          RecordCodec.decode(frame, opened.valueFiles(), records);
+        }
+      }
+    } catch (IOException e) {
+      world.require(false, Promise.NO_WRITE_IS_LOST, "%s cannot read its log: %s", host, e);
+    }
+    return Stream.concat(records.stream().map(SimValues::row), values.inFiles());
+  }
+
+  CompletableFuture<List<Verdict>> write(List<Row> rows, Runnable admitted) {
+    var batch =
+        new SimWrites(
+            world,
+            process,
+            rows,
+            log.sound(),
+            () -> {
+              admitted.run();
+              // A task takes no time, so the wait for the disk comes before it.
+              logLoop.pause(world.between(0.2, 20));
+            });
+    if (log.sound() == null) {
+      batch.turnAway(batch.writes(), "The node has lost its log");
+    } else {
+      participant.gate().write(batch);
+    }
+    return batch.answer();
+  }
+
+  LogFeed feed(LogMarker from, FeedStream out) {
+    return new LogFeed(log, from, feedLoop, out);
+  }
+
+  /** The backup that a replica at this position gets. */
+  DataFolder seed(LogMarker from) throws ReplicationException {
+    if (!LogFeed.canSeed(log.forReplicas(), from, disks.newestBackup())) {
+      data.backUp();
+    }
+    return Iterables.getLast(disks.backups).asSeed();
+  }
+
+  @Override
+  public void purge(Positions swept, Tombstones tombstones) throws IOException {
+    opened.purge(data.checkpointOffset(), tombstones, new Impatient());
+    disks.log.folder(WRITES).replace(PURGED, swept.toMessage().toByteArray());
+  }
+
+  @Override
+  public Positions purgedOf(Positions inData) {
+    byte[] mark = opened == null ? null : disks.log.folder(WRITES).contents(PURGED);
+    return mark == null
+        ? Positions.NONE
+        : inData.intersect(
+            Positions.from(
+                Io.call(() -> Positions.NONE.toMessage().getParserForType().parseFrom(mark))));
+  }
+
+  private CompletableFuture<Void> synced(List<Change> changes, long through) {
+    changes.forEach(change -> host.logs().everLogged().add(SimValues.row(change)));
+    return data.applier().apply(changes, through);
+  }
+
+  /** No other task can run while a purge waits, so it gives up and is tried again. */
+  private static final class Impatient implements Throttle {
+    @Override
+    public void rest() {}
+
+    @Override
+    public void pause() {
+      throw new UncheckedIOException(new IOException("The next segment is not ready"));
+    }
+  }
+
+  private final class Registry implements LogRegistry {
+    @Override
+    public CompletableFuture<Optional<LogMark>> recordedLog() {
+      return participant.logMarks().atStart();
+    }
+
+    @Override
+    public CompletableFuture<Void> recordLog(LogMark mark) {
+      return participant.logMarks().record(mark).thenRun(() -> host.logs().recorded(mark));
+    }
+
+    @Override
+    public long incarnation() {
+      return process.incarnation();
+    }
+  }
+}

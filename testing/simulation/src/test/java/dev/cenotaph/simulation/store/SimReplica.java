@@ -1,0 +1,119 @@
+package dev.cenotaph.simulation.store;
+
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.core.Disk;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.cenotaph.simulation.world.SimLoop;
+import dev.cenotaph.simulation.world.SimDisk;
+import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.log.ValueFiles;
+import dev.cenotaph.store.replication.ServedMark;
+import dev.cenotaph.store.replication.Follower;
+import dev.cenotaph.store.replication.ReplicationException;
+import dev.cenotaph.store.replication.PrimaryLink;
+import dev.cenotaph.store.replication.ReplicationException.Kind;
+
+/** The production follower of a replica, and its link to the primary over the simulated network. */
+final class SimReplica implements SimRole, PrimaryLink {
+  private static final Duration SEED_DEADLINE = Duration.ofSeconds(2);
+
+  private record Seed(DataFolder backup, ReplicationException refusal) {}
+
+  private final World world;
+  private final StoreProcess process;
+  private final StoreHost host;
+  private final SimDisk disk;
+  private final SimValues values;
+  private final ValueFiles files;
+  private final ServedMark served;
+  private SimData data;
+  private Follower follower;
+  private DataFolder incoming;
+
+  SimReplica(World world, StoreProcess process) {
+    this.world = world;
+    this.process = process;
+    host = process.host();
+    disk = process.disks().log;
+    Disk received = disk.folder("received");
+    values = new SimValues(() -> received);
+    files = new ValueFiles(received, values);
+    served = new ServedMark(disk);
+  }
+
+  @Override
+  public SimValues values() {
+    return values;
+  }
+
+  @Override
+  public void start(SimData open, Participant participant) {
+    data = open;
+    SimLoop loop = process.inbox().process().loop("follower");
+    // Only a repair reads the lineage, and none is simulated.
+    follower = new Follower(loop, this, open, files, lineage -> {});
+    follower.start();
+  }
+
+  @Override
+  public void maintain() {
+    if (follower.seeded() && !process.abandoned()) {
+      world.note("state: replica seeds itself", host, incoming.marker());
+      host.restoreFrom(incoming, Duration.ZERO);
+      return;
+    }
+    files.deleteThrough(data.applier().offset());
+    served.maintain(data, follower.silence());
+    if (follower.diverged()) {
+      world.require(
+          !host.primary().abandoned().isEmpty(),
+          Promise.NO_FALSE_ALARM,
+          "%s is told that it has diverged, though its primary has had only one history",
+          host);
+      world.count("state: replica has diverged");
+      follower.giveUpData();
+    }
+  }
+
+  @Override
+  public Subscription follow(LogMarker from, Receiver receiver) {
+    return SimStream.open(world, process.inbox(), host.primary().address(), from, receiver);
+  }
+
+  @Override
+  public void seed(LogMarker from, SeedListener listener) {
+    world
+        .network()
+        .call(
+            process.inbox(),
+            host.primary().address(),
+            SEED_DEADLINE,
+            primary -> CompletableFuture.completedFuture(seedOf(primary, from)))
+        .exceptionally(lost -> new Seed(null, new ReplicationException(Kind.AWAY, "No answer")))
+        .thenAccept(
+            seed -> {
+              if (seed.backup == null) {
+                listener.onFailure(seed.refusal);
+              } else {
+                incoming = seed.backup;
+                listener.onFetched();
+              }
+            });
+  }
+
+  @Override
+  public void offer() {
+    world.count("state: replica hears that the log is lost");
+  }
+
+  private static Seed seedOf(StoreProcess primary, LogMarker from) {
+    try {
+      return new Seed(primary.asPrimary().seed(from), null);
+    } catch (ReplicationException e) {
+      return new Seed(null, e);
+    }
+  }
+}

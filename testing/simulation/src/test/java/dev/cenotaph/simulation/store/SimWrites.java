@@ -1,0 +1,87 @@
+package dev.cenotaph.simulation.store;
+
+import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.store.primary.ClientBatch;
+import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.Write;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
+import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.log.WriteLog;
+/** A client's writes on their way through the gate into the production log, and their verdicts. */
+final class SimWrites implements Writes<Write>, Outcomes {
+  private final World world;
+  private final StoreProcess process;
+  private final List<Write> writes;
+  private final WriteLog log;
+  private final Runnable admitting;
+  private final List<Verdict> verdicts = new ArrayList<>();
+  private final CompletableFuture<List<Verdict>> answer = new CompletableFuture<>();
+
+  SimWrites(World world, StoreProcess process, List<Row> rows, WriteLog log, Runnable admitting) {
+    this.world = world;
+    this.process = process;
+    this.log = log;
+    this.admitting = admitting;
+    writes = rows.stream().map(SimValues::write).toList();
+  }
+
+  CompletableFuture<List<Verdict>> answer() {
+    return answer;
+  }
+
+  @Override
+  public List<Write> writes() {
+    return writes;
+  }
+
+  @Override
+  public long bytes() {
+    return 100L * writes.size();
+  }
+
+  @Override
+  public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
+    admitting.run();
+    return new ClientBatch(writes, new Answers(this), log).admit(admitted, fencePosition);
+  }
+
+  @Override
+  public void refuse(Write write, Refused refused) {
+    refused(write, refused);
+  }
+
+  @Override
+  public void turnAway(List<Write> unjudged, String why) {
+    turnedAway(unjudged, TurnedAway.newBuilder().setDetail(why).build());
+  }
+
+  @Override
+  public void accepted(List<Write> durable) {
+    durable.forEach(
+        write -> give(new Verdict.Accepted(SimValues.row(write), !process.abandoned())));
+  }
+
+  @Override
+  public void refused(Write write, Refused refused) {
+    give(new Verdict.Declined(SimValues.row(write), refused, process));
+  }
+
+  @Override
+  public void turnedAway(List<Write> unjudged, TurnedAway why) {
+    world.count("state: write turned away: " + why.getDetail());
+    unjudged.forEach(write -> give(new Verdict.TurnedAway(SimValues.row(write))));
+  }
+
+  private void give(Verdict verdict) {
+    verdicts.add(verdict);
+    if (verdicts.size() == writes.size()) {
+      answer.complete(verdicts);
+    }
+  }
+}
