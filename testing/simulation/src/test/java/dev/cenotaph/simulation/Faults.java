@@ -1,11 +1,11 @@
 package dev.cenotaph.simulation;
 
-import dev.cenotaph.simulation.store.LogKeeper;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.simulation.authority.AuthorityHost;
 import dev.cenotaph.simulation.checks.History.Tombstone;
 import dev.cenotaph.simulation.store.Ailments;
+import dev.cenotaph.simulation.store.LogKeeper;
 import dev.cenotaph.simulation.store.Row;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.world.Host;

@@ -1,8 +1,8 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.replication.Snapshot;
-import dev.cenotaph.core.Positions;
 import java.util.List;
 import java.util.stream.Stream;
 

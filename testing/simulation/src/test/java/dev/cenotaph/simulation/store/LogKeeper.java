@@ -1,16 +1,17 @@
 package dev.cenotaph.simulation.store;
 
 import dev.cenotaph.protocol.v1.LogMark;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.log.LogSizes;
 import dev.cenotaph.store.replication.Retention;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * Takes a primary's log away, or swaps in an old one, and plays the operator who puts the right one
  * back. It does that only once the node has noticed.

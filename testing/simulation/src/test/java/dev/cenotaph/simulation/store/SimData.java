@@ -1,16 +1,17 @@
 package dev.cenotaph.simulation.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.cenotaph.participant.Participant;
-import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.Change;
-import java.util.List;
-import dev.cenotaph.simulation.world.SimLoop;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.participant.Participant;
 import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.replication.Applier;
 import dev.cenotaph.store.replication.OpenData;
 import dev.cenotaph.store.replication.Replayer;
-import dev.cenotaph.store.replication.Applier;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** A {@link SimEngine} behind the production applier and replayer. */
 final class SimData implements OpenData {
   private final World world;
@@ -83,7 +84,8 @@ final class SimData implements OpenData {
   public void followOn(long nextEpochId) {
     epochId = nextEpochId;
     DataFolder now = disks.data;
-    disks.data = now.holding(now.rows(), new LogMarker(epochId, checkpointOffset()), now.progress());
+    disks.data =
+        now.holding(now.rows(), new LogMarker(epochId, checkpointOffset()), now.progress());
   }
 
   @Override

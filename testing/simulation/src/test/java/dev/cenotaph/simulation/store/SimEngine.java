@@ -1,9 +1,9 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.engines.LogMarker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;

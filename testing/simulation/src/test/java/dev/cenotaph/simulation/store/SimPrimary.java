@@ -1,39 +1,39 @@
 package dev.cenotaph.simulation.store;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
-import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.v1.LogMark;
-import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.engines.Change;
-import dev.cenotaph.core.Positions;
-import dev.cenotaph.core.Io;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
-import dev.cenotaph.simulation.world.SimProcess;
-import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.SimLoop;
+import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.log.Frame;
-import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogFolder;
-import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.RecordCodec;
-import dev.cenotaph.store.replication.LogRegistry;
-import dev.cenotaph.store.replication.LogFeed;
+import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.FeedStream;
+import dev.cenotaph.store.replication.LogFeed;
+import dev.cenotaph.store.replication.LogRegistry;
 import dev.cenotaph.store.replication.PrimaryLog;
 import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The production write log, start and feed of a primary, on a simulated disk and loops. */
 final class SimPrimary implements SimRole {
@@ -69,7 +69,8 @@ final class SimPrimary implements SimRole {
     DataFolder before = disks.data;
     Recovery.Result recovered =
         Io.call(
-            () -> Recovery.recover(new LogFolder(disks.log, WRITES, values), disks, world.random()));
+            () ->
+                Recovery.recover(new LogFolder(disks.log, WRITES, values), disks, world.random()));
     if (!disks.marker().equals(before.marker())) {
       world.note("state: primary restores its newest backup", host, disks.marker());
     }

@@ -1,20 +1,20 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.participant.Participant;
-import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.core.Disk;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.cenotaph.simulation.world.SimLoop;
-import dev.cenotaph.simulation.world.SimDisk;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.participant.Participant;
 import dev.cenotaph.simulation.world.Promise;
+import dev.cenotaph.simulation.world.SimDisk;
+import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.log.ValueFiles;
-import dev.cenotaph.store.replication.ServedMark;
 import dev.cenotaph.store.replication.Follower;
-import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.PrimaryLink;
+import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.ReplicationException.Kind;
+import dev.cenotaph.store.replication.ServedMark;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** The production follower of a replica, and its link to the primary over the simulated network. */
 final class SimReplica implements SimRole, PrimaryLink {

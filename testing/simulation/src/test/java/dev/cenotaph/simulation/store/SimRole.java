@@ -1,9 +1,10 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.participant.Tombstones;
-import dev.cenotaph.participant.Participant;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
+
 /** What differs between a primary's process and a replica's. */
 interface SimRole {
   SimValues values();

@@ -1,19 +1,19 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.store.v1.LogPiece;
 import dev.cenotaph.engines.LogMarker;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.Address;
+import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
-import dev.cenotaph.store.replication.LogFeed;
 import dev.cenotaph.store.replication.FeedStream;
-import dev.cenotaph.store.replication.ReplicationException;
+import dev.cenotaph.store.replication.LogFeed;
 import dev.cenotaph.store.replication.PrimaryLink;
+import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.ReplicationException.Kind;
+import dev.cenotaph.store.v1.LogPiece;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Both ends of a call for the log. As on a connection, messages come once and in order, and one

@@ -1,19 +1,20 @@
 package dev.cenotaph.simulation.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
-import dev.cenotaph.store.Write;
-import dev.cenotaph.engines.Value;
-import dev.cenotaph.engines.Change;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.store.Write;
+import dev.cenotaph.store.log.ValueStore;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.List;
-import dev.cenotaph.store.log.ValueStore;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Turns rows into writes and back, and stands in for staged uploads. A value spells out its row.

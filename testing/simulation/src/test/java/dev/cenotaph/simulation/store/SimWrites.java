@@ -1,18 +1,19 @@
 package dev.cenotaph.simulation.store;
 
 import dev.cenotaph.participant.Writes;
-import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.Refused;
-import dev.cenotaph.store.primary.ClientBatch;
-import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.CompletableFuture;
+import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.primary.ClientBatch;
 import java.util.ArrayList;
 import java.util.List;
-import dev.cenotaph.simulation.world.World;
-import dev.cenotaph.store.log.WriteLog;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
 /** A client's writes on their way through the gate into the production log, and their verdicts. */
 final class SimWrites implements Writes<Write>, Outcomes {
   private final World world;

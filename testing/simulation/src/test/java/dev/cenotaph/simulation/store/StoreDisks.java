@@ -2,13 +2,14 @@ package dev.cenotaph.simulation.store;
 
 import com.google.common.collect.Iterables;
 import dev.cenotaph.engines.LogMarker;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
 import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.World;
-import dev.cenotaph.store.replication.StoredData;
 import dev.cenotaph.store.replication.Snapshot;
+import dev.cenotaph.store.replication.StoredData;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /** All that outlasts a store process. */
 public final class StoreDisks implements StoredData {
   private static final int RETAINED = 2;

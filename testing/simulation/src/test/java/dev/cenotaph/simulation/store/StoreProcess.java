@@ -1,34 +1,25 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.store.data.Answers;
-import java.util.stream.Stream;
-import com.google.common.collect.Lists;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Environment;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
-import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
-import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.simulation.authority.SimLink;
 import dev.cenotaph.simulation.world.Endpoint;
-import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/**
- * The production {@link Participant}, write log and replication around a stand-in engine.
- */
+/** The production {@link Participant}, write log and replication around a stand-in engine. */
 public final class StoreProcess implements Endpoint {
   private static final Duration UPKEEP = Duration.ofMillis(250);
 
@@ -116,12 +107,14 @@ public final class StoreProcess implements Endpoint {
         .read(
             filter -> {
               served.run();
-              return data.applier().caughtUp().thenApplyAsync(
-                  caughtUp ->
-                      engine.rows().get(subject).stream()
-                          .filter(row -> filter.shows(subject, row.generation()))
-                          .toList(),
-                  readLoop);
+              return data.applier()
+                  .caughtUp()
+                  .thenApplyAsync(
+                      caughtUp ->
+                          engine.rows().get(subject).stream()
+                              .filter(row -> filter.shows(subject, row.generation()))
+                              .toList(),
+                      readLoop);
             });
   }
 

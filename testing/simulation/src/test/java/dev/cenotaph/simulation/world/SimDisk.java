@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.world;
 
-import java.util.function.Supplier;
 import com.google.common.primitives.Bytes;
 import dev.cenotaph.core.Disk;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * A folder in memory. A crash keeps what was synced, and drops or tears the rest, be it bytes or
