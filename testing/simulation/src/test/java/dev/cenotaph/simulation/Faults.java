@@ -161,6 +161,9 @@ final class Faults {
   /** Sometimes the node restarts first, so that the cut falls among the syncs of its start. */
   private Object doomLog() {
     StoreHost node = store();
+    if (!node.process().alive()) {
+      return null;
+    }
     if (world.chance(0.3)) {
       node.crash(Duration.ZERO);
       node.start();
