@@ -89,7 +89,7 @@ public final class Backups implements BackupCatalog {
     return all().stream().reduce((older, newer) -> newer);
   }
 
-  /** A snapshot that is still on the disk speaks for its backup, even once it is replaced. */
+  /** While a replaced snapshot is still on the disk, its backup is listed as not yet scrubbed. */
   @Override
   public synchronized List<Entry> backups() {
     Map<String, Entry> byId = new TreeMap<>();
@@ -99,7 +99,7 @@ public final class Backups implements BackupCatalog {
     return List.copyOf(byId.values());
   }
 
-  /** Whether the newest backup has had half its time, so that another should follow it. */
+  /** Whether the newest backup is halfway to expiring, so that another is due. */
   public boolean newestIsAgeing() {
     long halfAgoMs = System.currentTimeMillis() - retention.toMillis() / 2;
     return newest().filter(backup -> backup.entry().takenAtMs() <= halfAgoMs).isPresent();
@@ -148,7 +148,7 @@ public final class Backups implements BackupCatalog {
               System.currentTimeMillis())
           .write(old.folder());
     }
-    // Also if an earlier attempt failed just after the switch.
+    // This also completes an earlier attempt that failed just after the switch.
     DurableFiles.sync(old.folder());
     Backup edited = Backup.read(old.folder(), retention);
     synchronized (this) {

@@ -13,15 +13,15 @@ import java.util.concurrent.CancellationException;
 final class IncarnationPurger implements Purger {
   private final StoreIncarnation incarnation;
   private final JournaledEngine engine;
-  private final Trail trail;
+  private final InboundFiles inbound;
   private final PurgeMark mark;
   private volatile boolean stopped;
 
   IncarnationPurger(
-      StoreIncarnation incarnation, JournaledEngine engine, Trail trail, DataFolder data) {
+      StoreIncarnation incarnation, JournaledEngine engine, InboundFiles inbound, DataFolder data) {
     this.incarnation = incarnation;
     this.engine = engine;
-    this.trail = trail;
+    this.inbound = inbound;
     mark = new PurgeMark(data.current());
   }
 
@@ -35,13 +35,13 @@ final class IncarnationPurger implements Purger {
     }
     // After this, no crash needs a swept row's record again, or brings its bytes back.
     incarnation.checkpoint();
-    trail.purge(incarnation.checkpointOffset(), swept, tombstones, throttle);
+    inbound.purge(incarnation.checkpointOffset(), swept, tombstones, throttle);
     engine.purge(swept, tombstones, throttle);
   }
 
   @Override
   public Positions purged() throws IOException {
-    return trail.purgedOf(mark.read());
+    return inbound.purgedOf(mark.read());
   }
 
   /** Waits for a purge in progress to stop at its next step. None starts afterwards. */

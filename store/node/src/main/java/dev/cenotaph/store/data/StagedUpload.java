@@ -65,7 +65,10 @@ public final class StagedUpload implements Upload, Staging.Open {
     return value;
   }
 
-  /** It goes on as an empty value, so that the gate refuses it and the refusal is audited. */
+  /**
+   * An erased upload goes on as an empty value, so that the gate refuses it and the refusal is
+   * audited.
+   */
   @Override
   public synchronized void purge(Tombstones tombstones) {
     if (tombstones.cover(subject, generation)) {

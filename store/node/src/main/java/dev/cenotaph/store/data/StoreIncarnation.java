@@ -67,7 +67,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
   private volatile long checkpointNanos = System.nanoTime();
   private volatile double dueShare = drawDueShare();
 
-  public StoreIncarnation(Parts parts, Trail trail) throws IOException {
+  public StoreIncarnation(Parts parts, InboundFiles inbound) throws IOException {
     this.parts = parts;
     engine = parts.openEngine();
     RowEngine rows = engine.rows();
@@ -81,7 +81,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
         new Applier(
             rows::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = parts.layout();
-    purger = new IncarnationPurger(this, engine, trail, parts.data());
+    purger = new IncarnationPurger(this, engine, inbound, parts.data());
     var custody = new Custody(engine.rawScan(), purger, parts.backups());
     fencing =
         parts

@@ -74,7 +74,8 @@ final class LogPurge {
       needed.clear();
       rewrite(sequence, after, last, needed);
     }
-    // Also after a crash that left the new segment beside the old one's side files.
+    // A clean segment needs this too, since a crash may have come between the rewrite and this
+    // step.
     files.purge(after, last, needed);
   }
 

@@ -41,7 +41,7 @@ final class PrimaryIncarnation implements Closeable {
     log = new PrimaryLog(recovered, startLoop, parts.identity().store().shards());
     log.begin(
         this::apply, threads.environment(parts.tuning().segmentBytes(), parts.logSyncNanos()));
-    store = new StoreIncarnation(parts, new LogTrail(parts, log::sound));
+    store = new StoreIncarnation(parts, new PrimaryFiles(parts, log::sound));
     WriteLog sound = log.sound();
     if (sound != null) {
       parts.data().keep(sound.lineage());

@@ -91,7 +91,7 @@ final class Repair {
     return silent;
   }
 
-  /** Of equal copies the first is taken, which is the cheapest. */
+  /** Among copies that go equally far it takes the first, since local ones need no transfer. */
   private Source choose(@Nullable String from) throws IOException {
     Source chosen =
         sources.stream()
@@ -170,7 +170,7 @@ final class Repair {
     return report;
   }
 
-  /** A backup has none of its own, but another copy's may cover it. */
+  /** A backup keeps no lineage, so this looks for a copy whose lineage includes it. */
   private Lineage lineageOfBest() {
     return Stream.concat(Stream.of(best), sources.stream())
         .map(Source::lineage)

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * do, so no replica has to serve its unfiltered files to anyone. Thread-safe.
  */
 final class Survivors {
-  /** A replica offers ten times a second, so this hears those that no configuration lists too. */
+  /**
+   * Replicas offer ten times a second, so even one that no configuration lists is heard in this
+   * time.
+   */
   private static final Duration LISTEN = Duration.ofMillis(500);
 
   /** Longer than a replica's longest pause between calls. */

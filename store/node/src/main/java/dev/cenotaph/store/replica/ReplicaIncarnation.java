@@ -22,7 +22,7 @@ final class ReplicaIncarnation implements Closeable {
   ReplicaIncarnation(Parts parts) throws IOException {
     Path received = parts.layout().log().resolve("received");
     files = new ValueFiles(new FolderDisk(received), new ValueFolder(received));
-    store = new StoreIncarnation(parts, new ReceivedTrail(files, parts.data()));
+    store = new StoreIncarnation(parts, new ReceivedFiles(files, parts.data()));
     link = new GrpcPrimaryLink(parts, store, loop);
     follower = new Follower(loop, link, store, files, parts.data()::keep);
     follower.start();

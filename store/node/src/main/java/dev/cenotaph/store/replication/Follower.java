@@ -266,7 +266,7 @@ public final class Follower {
         replayer.replay(piece.getFramesList().stream().map(Follower::frame).toList(), files);
       }
       trouble = null;
-      // An empty piece shows nothing about a replica that fails at its next record.
+      // A heartbeat clears no obstacle while records wait, since the next of them may fail again.
       if (piece.getFramesCount() > 0 || replayer.offset() >= piece.getDurableOffset()) {
         obstacle = null;
       }

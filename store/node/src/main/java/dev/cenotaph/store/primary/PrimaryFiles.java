@@ -7,8 +7,8 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.data.InboundFiles;
 import dev.cenotaph.store.data.Parts;
-import dev.cenotaph.store.data.Trail;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
-record LogTrail(Parts parts, Supplier<@Nullable WriteLog> soundLog) implements Trail {
+record PrimaryFiles(Parts parts, Supplier<@Nullable WriteLog> soundLog) implements InboundFiles {
   @Override
   public void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
       throws IOException {

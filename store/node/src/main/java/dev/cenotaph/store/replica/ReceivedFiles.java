@@ -4,15 +4,15 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.data.DataFolder;
-import dev.cenotaph.store.data.Trail;
+import dev.cenotaph.store.data.InboundFiles;
 import dev.cenotaph.store.log.ValueFiles;
 import java.io.IOException;
 
 /**
- * What a replica holds on the way in: large values, and a backup that it is fetching. Both go by
- * themselves, and at a restart, so a purge only waits for them.
+ * The large values and the backup that a replica is receiving. Each is deleted once it has been
+ * taken in, or at a restart, so a purge only has to wait for that.
  */
-record ReceivedTrail(ValueFiles files, DataFolder data) implements Trail {
+record ReceivedFiles(ValueFiles files, DataFolder data) implements InboundFiles {
   @Override
   public void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
       throws IOException {

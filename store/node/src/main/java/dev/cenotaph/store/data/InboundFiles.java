@@ -6,15 +6,15 @@ import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 
 /** The files through which writes reach an engine, and which a purge must cover too. */
-public interface Trail {
+public interface InboundFiles {
   /**
    * Purges the records up to an offset that the engine has applied.
    *
-   * @param swept the erasures that it is then rid of
+   * @param swept the erasures of which the files hold nothing afterwards
    */
   void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
       throws IOException;
 
-  /** Those of the data folder's purged erasures that these files are rid of too. */
+  /** Narrows the erasures purged from the data folder to those purged from these files too. */
   Positions purgedOf(Positions inData) throws IOException;
 }
