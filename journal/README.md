@@ -88,6 +88,7 @@ describes the product as it is.
 ## Testing
 
 - [Simulating the protocol, and showing that the checks bite](simulation.md)
+- [Running the real write log in the simulation](log-in-the-simulation.md)
 - [The bench and its checker](bench.md)
 - [What the first fault runs found](fault-runs.md)
 - [Reading the code against its libraries](library-review.md)
