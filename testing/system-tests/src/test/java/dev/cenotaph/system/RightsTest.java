@@ -58,6 +58,7 @@ class RightsTest {
           AUTHORITY,
           """
           Erasures/AwaitComplete: operator auditor
+          Erasures/AwaitSettled: operator auditor
           Erasures/Erase: operator
           Erasures/GetErasure: operator auditor
           Erasures/GetSubject: operator auditor writer other-writer
