@@ -209,9 +209,8 @@ class AuthorityRecoveryTest {
         .contains("notes-0 is registered but not configured");
     run(0, "restore", "authority-0", "--from", backup, "--lost", "notes-0");
 
-    assertThat(cluster.awaitComplete(id).get("stores").has("notes")).isFalse();
-    assertThat(cluster.look("/v1/erasures/" + id + "/certificate").expect(200).text("key_id"))
-        .isNotEqualTo(replaced);
+    soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"notes\"]"::equals);
+    cluster.look("/v1/erasures/" + id + "/certificate").expect(409);
     assertThat(mode(Path.of(backup))).isEqualTo("rw-------");
     assertThat(AUTHORITY)
         .allSatisfy(
@@ -221,6 +220,12 @@ class AuthorityRecoveryTest {
     soon()
         .until(
             () -> cluster.erasure(later).get("pending_stores").toString(), "[\"notes\"]"::equals);
+
+    cluster.operate("POST", "/v1/stores/notes/retire", Map.of("reason", "Lost")).expect(200);
+    cluster.awaitComplete(id);
+    JsonNode certificate = cluster.look("/v1/erasures/" + id + "/certificate").expect(200).json();
+    assertThat(certificate.get("key_id").asText()).isNotEqualTo(replaced);
+    assertThat(certificate.get("unconfirmed_stores")).hasToString("[\"notes\"]");
   }
 
   @Test

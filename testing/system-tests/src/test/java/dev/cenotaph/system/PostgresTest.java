@@ -67,7 +67,15 @@ class PostgresTest {
   private static void confirmNothingWhileBroken(PostgresStage stage) throws Exception {
     stage.server.sql("ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph");
     String id = stage.cluster.erase("cy");
-    soon().until(() -> stage.cluster.erasure(id).toString().contains("The fence is broken"));
+    soon()
+        .until(
+            () ->
+                stage
+                    .cluster
+                    .erasure(id)
+                    .at("/stores/bank/last_error")
+                    .asText()
+                    .matches(".*broken fence .*notes.*"));
     assertThat(stage.cluster.erasure(id).get("state").asText()).isEqualTo("partial");
 
     stage.server.sql("ALTER TABLE notes ENABLE ALWAYS TRIGGER zzz_cenotaph");
