@@ -2,11 +2,9 @@ package dev.cenotaph.participant.maintenance;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.calls.Worker;
-import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.NodeCustody;
@@ -14,6 +12,7 @@ import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.PatrolPass;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +46,7 @@ final class Patrol {
   private final RowScan scan;
   private final Schedule schedule;
   private final Worker worker;
+  private final SuspectRemover remover;
   private final Lapses.FindTracker finds;
   private final Counter rowsScanned;
   private final Counter passes;
@@ -60,6 +60,10 @@ final class Patrol {
   /** The lapses that this pass ends, unless it finds more of their rows. */
   private Positions mending = Positions.NONE;
 
+  /** Those of them of which the latest pass did find more. */
+  private Positions foundAgain = Positions.NONE;
+
+  private long retryAt;
   private long nextPassAt;
   private long reportedAt;
   private boolean stepping;
@@ -73,6 +77,9 @@ final class Patrol {
     lapses = context.lapses();
     schedule = context.identity().store().schedule();
     worker = context.newWorker("patrol");
+    remover =
+        new SuspectRemover(
+            scan, context.fences(), context.tools().engineWorker(), this::cannotRemove);
     finds = lapses.trackFinds();
     rowsScanned = context.metrics().counter("cenotaph.patrol.rows");
     passes = context.metrics().counter("cenotaph.patrol.passes");
@@ -97,13 +104,14 @@ final class Patrol {
     if (stepping || reporting) {
       return;
     }
-    if (pass == null && (!lapses.committed().isEmpty() || loop.nanos() - nextPassAt >= 0)) {
+    if (pass == null && (lapseWantsPass() || loop.nanos() - nextPassAt >= 0)) {
       pass =
           PatrolPass.newBuilder()
               .setStartedAtMs(loop.epochMillis())
               .setClean(lapses.standing().toMessage());
       cursor = "";
       mending = lapses.committed();
+      foundAgain = Positions.NONE;
       finds.reset();
       nextPassAt = loop.nanos() + schedule.patrolEvery().toNanos();
     }
@@ -148,18 +156,24 @@ final class Patrol {
   }
 
   private void remove(PatrolPass.Builder current, Step step) {
-    ReadFilter fences = new Judge(context.fences());
-    context
-        .tools()
-        .engineWorker()
-        .call(
-            () ->
-                scan.remove(
-                    step.suspects.rows().stream()
-                        .filter(row -> !fences.shows(row.subject(), row.generation()))
-                        .toList()),
-            removed -> advance(current, step),
-            this::failed);
+    foundAgain = foundAgain.plus(step.suspects.erasures().intersect(mending));
+    remover.remove(step.suspects.rows(), () -> advance(current, step), this::failed);
+  }
+
+  /** The lapse stays open, and shows the error as a failing sweep would. */
+  private void cannotRemove(List<RowScan.Row> rows, Exception error) {
+    failures.increment();
+    Positions erasures = Suspects.among(rows, context.fences(), lapses.held()).erasures();
+    LOG.warn("The patrol cannot remove rows of erasures {}: {}", erasures, error.toString());
+    String why = "The patrol cannot remove a row: " + error;
+    long retryAtMs = loop.epochMillis() + AFTER_FAILURE.toMillis();
+    erasures.stream().forEach(position -> context.receipts().failed(position, why, retryAtMs));
+  }
+
+  /** Lapses whose rows would not go earn another pass only after a pause. */
+  private boolean lapseWantsPass() {
+    boolean paused = loop.nanos() - retryAt < 0;
+    return !lapses.committed().minus(paused ? foundAgain : Positions.NONE).isEmpty();
   }
 
   private void advance(PatrolPass.Builder current, Step step) {
@@ -175,6 +189,7 @@ final class Patrol {
     if (cursor.isEmpty()) {
       pass = null;
       stepping = false;
+      retryAt = loop.nanos() + AFTER_FAILURE.toNanos();
       passes.increment();
       report(Observation.newBuilder().setPatrolled(current.setEndedAtMs(loop.epochMillis())));
       lapses.release(mending.minus(finds.seen()));

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.maintenance;
 
+import com.google.common.primitives.Longs;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.RowScan;
@@ -28,6 +29,10 @@ record Suspects(List<RowScan.Row> rows, SortedMap<Long, Long> byErasure) {
       }
     }
     return found;
+  }
+
+  Positions erasures() {
+    return Positions.of(Longs.toArray(byErasure.keySet()));
   }
 
   private void judge(RowScan.Row row, long[] history, Positions confirmed) {

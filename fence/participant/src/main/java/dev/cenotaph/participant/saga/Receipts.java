@@ -101,7 +101,7 @@ public final class Receipts {
     return reports.size() <= REPORTS_PER_RECEIPT;
   }
 
-  void failed(long position, String error, long retryAtMs) {
+  public void failed(long position, String error, long retryAtMs) {
     SweepReport.Builder report = report(position);
     report
         .setFailedAttempts(report.getFailedAttempts() + 1)

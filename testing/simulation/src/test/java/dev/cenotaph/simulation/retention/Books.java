@@ -190,7 +190,10 @@ final class Books implements RetainingEngine, Inspector, RowScan, Purger {
   }
 
   @Override
-  public long remove(List<Row> found) {
+  public long remove(List<Row> found) throws IOException {
+    if (found.stream().anyMatch(row -> blocked.contains(row.subject()))) {
+      throw new IOException("A foreign key forbids it");
+    }
     return found.stream()
         .filter(
             seen ->
