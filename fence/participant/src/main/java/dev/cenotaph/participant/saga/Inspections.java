@@ -8,10 +8,12 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.Coverage;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Inspected;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.OtherSubject;
+import dev.cenotaph.protocol.v1.PositionSet;
 import dev.cenotaph.protocol.v1.Remainder;
 import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.Survey;
@@ -55,6 +57,7 @@ public final class Inspections {
   private final Reminders reminders;
   private Consumer<Positions> sweptAgain = positions -> {};
   private List<OtherSubject> otherSubjects = List.of();
+  private PositionSet overdue = PositionSet.getDefaultInstance();
   private long coverageSent;
 
   Inspections(SweepPass.Tools tools, FenceLog fences, Receipts receipts) {
@@ -73,8 +76,12 @@ public final class Inspections {
     sweptAgain = listener;
   }
 
-  void obey(List<OtherSubject> declared) {
-    otherSubjects = declared;
+  void obey(Directives directives) {
+    otherSubjects = directives.getOtherSubjectsList();
+    if (!directives.getOverdue().equals(overdue)) {
+      overdue = directives.getOverdue();
+      reminders.overdue(Positions.from(overdue));
+    }
   }
 
   /** Sends the list of covered tables again, since a recovered authority may have lost it. */
@@ -111,13 +118,29 @@ public final class Inspections {
           Inspected.Builder found = judge(swept, seen);
           found.setAgain(Positions.from(found.getVerified()).intersect(progress).toMessage());
           Map<Long, Long> dueAtMs = dueDates(found);
-          reminders.setFirst(
-              dueAtMs,
-              progress,
-              () -> then.accept(next -> report(found, seen.survey, dueAtMs, next)),
-              failed);
+          Runnable done = () -> then.accept(next -> report(found, seen.survey, dueAtMs, next));
+          announce(found, progress, () -> reminders.setFirst(dueAtMs, progress, done, failed));
         },
         failed);
+  }
+
+  /**
+   * Tells the authority of kept rows before the progress covers them. A backup that has such
+   * progress is not swept again when it is restored, unless the authority knows to ask for that.
+   */
+  private void announce(Inspected.Builder found, Positions progress, Runnable then) {
+    Positions first = Positions.from(found.getVerified()).minus(progress);
+    List<Remainder> kept =
+        found.getRemaindersList().stream()
+            .filter(left -> left.getFinding().getRetainedCount() > 0)
+            .filter(left -> first.contains(left.getPosition()))
+            .toList();
+    if (kept.isEmpty()) {
+      then.run();
+    } else {
+      Inspected.Builder ahead = Inspected.newBuilder().addAllRemainders(kept);
+      receipts.observe(Observation.newBuilder().setInspected(ahead), then);
+    }
   }
 
   /**

@@ -32,6 +32,8 @@ public final class Reminders {
   /** Erasures whose reminders are due, and that the saga has been given already. */
   private Positions inHand = Positions.NONE;
 
+  private Positions overdue = Positions.NONE;
+
   public Reminders(SweepPass.Tools tools) {
     engine = tools.engine() instanceof RetainingEngine retaining ? retaining : null;
     worker = tools.engineWorker();
@@ -39,6 +41,13 @@ public final class Reminders {
 
   boolean supported() {
     return engine != null;
+  }
+
+  /** Takes these for due, since the authority waits for them and they may have no reminder. */
+  void overdue(Positions positions) {
+    // Another shard's erasures are never verified here.
+    inHand = inHand.minus(overdue.minus(positions));
+    overdue = positions;
   }
 
   /** Sets the reminders of those erasures that the progress does not cover yet. */
@@ -86,12 +95,13 @@ public final class Reminders {
   public void takeDue(long nowMs, Consumer<Positions> then) {
     RetainingEngine store = engine;
     Positions known = inHand;
+    Positions late = overdue;
     if (store == null || known.size() >= MOST_IN_HAND) {
       then.accept(Positions.NONE);
       return;
     }
     worker.call(
-        () -> store.due(nowMs, (int) known.size() + PER_POLL).minus(known),
+        () -> store.due(nowMs, (int) known.size() + PER_POLL).plus(late).minus(known),
         due -> {
           inHand = inHand.plus(due);
           then.accept(due);

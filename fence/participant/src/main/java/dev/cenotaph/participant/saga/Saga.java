@@ -317,7 +317,7 @@ public final class Saga {
     if (tools.budget().obey(directives, quarantined())) {
       hurry();
     }
-    inspections.obey(directives.getOtherSubjectsList());
+    inspections.obey(directives);
     receipts.flushProgress();
     boolean waits = tools.budget().paused() || tools.counts().awaitsOpening();
     if (halted || !retake() || receipts.congested() || (waits && !quarantined())) {

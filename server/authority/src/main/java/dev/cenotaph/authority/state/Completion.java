@@ -37,7 +37,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
   /** Whether the erasure is complete. It reads only memory, and never the table. */
   boolean isComplete(long position, String subject) {
     for (Registration store : registry.stores()) {
-      if (duty(store, position, subject).pending()) {
+      if (!store.hasRetired() && duty(store, position, subject).pending()) {
         return false;
       }
     }
@@ -109,7 +109,8 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
     if (totals.getRowsRemoved() > 0 || totals.getRowsHeld() > 0) {
       return false;
     }
-    return !everConfirmed(duty) || countExact(duty, totals, responsible(duty).lapses());
+    return (!everConfirmed(duty) || countExact(duty, totals, responsible(duty).lapses()))
+        && !Leftover.everHeldRows(records.inspections().leftovers(duty.node, duty.position));
   }
 
   /** The patrol removes what it finds without a report, so a lapse leaves a lower bound. */

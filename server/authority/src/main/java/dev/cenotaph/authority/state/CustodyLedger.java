@@ -77,6 +77,8 @@ final class CustodyLedger {
     if (!node.kept().purged().isEmpty()) {
       owePurge(next.clearPurged(), atMs);
     }
+    // Any kept row that was due by now may have gone, in a receipt that was lost.
+    next.setRetentionEndedThroughMs(Math.max(next.getRetentionEndedThroughMs(), atMs));
     return node.keeping(next.setDoubted(Positions.range(1, position).toMessage()));
   }
 

@@ -240,6 +240,7 @@ public final class FenceState {
     if (!known.hasRetired()) {
       registry = registry.with(known.toBuilder().setRetired(stamp(intent)).build());
       controls.alerts().retired(store, intent.getAtMs());
+      inspections.retired(known, intent);
     }
     return Outcome.newBuilder();
   }

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.FaultReport;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Inspected;
@@ -29,6 +30,10 @@ import java.util.TreeMap;
  */
 final class InspectionLedger {
   private static final int WITHDRAWALS_LISTED = 100;
+  private static final int OVERDUE_LISTED = 4096;
+
+  /** A node that has a reminder acts on it well within this time. */
+  private static final long OVERDUE_AFTER_MS = 10_000;
 
   private final InspectionRecords records;
   private final ProgressTable progress;
@@ -63,6 +68,9 @@ final class InspectionLedger {
   NodeState observed(Member member, NodeState node, Observation seen) {
     if (seen.hasInspected()) {
       return inspected(member, node, seen.getInspected(), seen.getAtMs());
+    }
+    if (seen.hasPatrolled()) {
+      listOverdue(member, seen.getAtMs());
     }
     if (seen.hasFaults()) {
       return faulted(member, node, seen.getFaults(), seen.getAtMs());
@@ -107,6 +115,36 @@ final class InspectionLedger {
     return Outcome.newBuilder();
   }
 
+  /** A restore can take away a kept row and its reminder, and leave the progress whole. */
+  private void listOverdue(Member member, long atMs) {
+    Positions late = records.dueBefore(member.number(), atMs - OVERDUE_AFTER_MS, OVERDUE_LISTED);
+    orders.change(
+        member.store().getStore(),
+        directives ->
+            setOverdue(directives, late.plus(overdue(directives)).lowest(OVERDUE_LISTED)));
+  }
+
+  private static Positions overdue(Directives.Builder directives) {
+    return Positions.from(directives.getOverdue());
+  }
+
+  private static void setOverdue(Directives.Builder directives, Positions positions) {
+    if (positions.isEmpty()) {
+      directives.clearOverdue();
+    } else {
+      directives.setOverdue(positions.toMessage());
+    }
+  }
+
+  /** Stops waiting for the rows that a retired store keeps. Their records stay, as evidence. */
+  void retired(Registration store, Intent intent) {
+    for (int shard = 0; shard < store.getShards(); shard++) {
+      records.abandon(
+          store.getFirstNode() + shard,
+          position -> events.add(event("retention_abandoned", intent, store.getStore(), position)));
+    }
+  }
+
   private NodeState inspected(Member member, NodeState node, Inspected found, long atMs) {
     Positions logged = Positions.range(1, log.position());
     Positions verified = Positions.from(found.getVerified()).intersect(logged);
@@ -146,6 +184,7 @@ final class InspectionLedger {
                   .filter(word -> !verified.contains(word.getPosition()))
                   .toList();
           directives.clearOtherSubjects().addAllOtherSubjects(needed);
+          setOverdue(directives, overdue(directives).minus(verified));
         });
     unpurge(node, Positions.from(found.getAgain()), atMs, next);
     return node.keeping(next);
@@ -162,6 +201,7 @@ final class InspectionLedger {
             .addAllRetained(finding.getRetainedList())
             .clearStoredAs()
             .addAllStoredAs(finding.getStoredAsList())
+            .setHadOtherSpellings(before.getHadOtherSpellings() || finding.getStoredAsCount() > 0)
             .setRetentionEndedAtMs(keeps ? 0 : ends ? atMs : before.getRetentionEndedAtMs())
             .setRetentionEndedIncarnation(
                 ends ? node.incarnation() : before.getRetentionEndedIncarnation())

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.v1.Reverification;
 import dev.cenotaph.authority.storage.Table;
@@ -8,11 +9,17 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Account;
 import dev.cenotaph.protocol.v1.Coverage;
 import dev.cenotaph.protocol.v1.Leftovers;
+import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.Withdrawal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * The part of the table that holds what inspections found. Erasures with kept rows are scattered
@@ -30,6 +37,9 @@ final class InspectionRecords {
    * For each stretch of the {@link PartialCensus}, how often its retained erasures have changed.
    */
   private static final byte RETAINED_CHANGES = 'o';
+
+  /** Has a key for each node's erasures with kept rows, in the order in which they fall due. */
+  private static final byte DUE = 'd';
 
   private static final byte COVERAGE = 't';
   private static final byte VERIFIED = 'g';
@@ -57,17 +67,66 @@ final class InspectionRecords {
   }
 
   void put(int node, long position, Leftovers next) {
+    Leftovers before = leftovers(node, position);
     int change =
-        Integer.signum(next.getRetainedCount())
-            - Integer.signum(leftovers(node, position).getRetainedCount());
+        Integer.signum(next.getRetainedCount()) - Integer.signum(before.getRetainedCount());
+    firstDueMs(before).ifPresent(atMs -> table.delete(dueKey(node, atMs, position)));
+    firstDueMs(next).ifPresent(atMs -> table.put(dueKey(node, atMs, position), new byte[0]));
     table.put(ProgressTable.key(LEFTOVERS, node, position), next.toByteArray());
     if (change != 0) {
-      long keepers = add(retainedKey(position), change);
-      if (keepers == (change > 0 ? 1 : 0)) {
-        add(ProgressTable.key(RETAINED_COUNT, 0, 0), change);
-        add(ProgressTable.key(RETAINED_CHANGES, 0, PartialCensus.firstOfStretch(position)), 1);
+      countKeeper(position, change);
+    }
+  }
+
+  /** Stops counting a node's kept rows, and gives each erasure that waited for no others. */
+  void abandon(int node, LongConsumer ended) {
+    LongStream.Builder keeping = LongStream.builder();
+    records.scan(
+        LEFTOVERS,
+        node,
+        0,
+        (position, value) -> {
+          if (Io.call(() -> Leftovers.parseFrom(value)).getRetainedCount() > 0) {
+            keeping.add(position);
+          }
+          return true;
+        });
+    for (long position : keeping.build().toArray()) {
+      countKeeper(position, -1);
+      if (!isRetained(position)) {
+        ended.accept(position);
       }
     }
+  }
+
+  private void countKeeper(long position, int change) {
+    long keepers = add(retainedKey(position), change);
+    if (keepers == (change > 0 ? 1 : 0)) {
+      add(ProgressTable.key(RETAINED_COUNT, 0, 0), change);
+      add(ProgressTable.key(RETAINED_CHANGES, 0, PartialCensus.firstOfStretch(position)), 1);
+    }
+  }
+
+  /** The first few erasures of which a node is said to keep rows that were due before a time. */
+  Positions dueBefore(int node, long atMs, int limit) {
+    byte[] end = dueKey(node, atMs, 0);
+    List<Long> found = new ArrayList<>();
+    table.scan(
+        dueKey(node, 0, 0),
+        (key, value) ->
+            Arrays.compareUnsigned(key, end) < 0
+                && found.add(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES))
+                && found.size() < limit);
+    return Positions.of(Longs.toArray(found));
+  }
+
+  private static OptionalLong firstDueMs(Leftovers left) {
+    return left.getRetainedList().stream().mapToLong(Retained::getFirstDueMs).min();
+  }
+
+  private static byte[] dueKey(int node, long atMs, long position) {
+    return Bytes.concat(
+        ProgressTable.key(DUE, node, Math.max(0, atMs)), Longs.toByteArray(position));
   }
 
   boolean isRetained(long position) {

@@ -17,6 +17,13 @@ public final class Leftover {
     return left.getStoredAsList().stream().filter(id -> !isDeclared(left, id)).toList();
   }
 
+  /** Whether the store has ever kept rows, or had some under another spelling. */
+  static boolean everHeldRows(Leftovers left) {
+    return left.getRetainedCount() > 0
+        || left.getRetentionEndedAtMs() != 0
+        || left.getHadOtherSpellings();
+  }
+
   static boolean isDeclared(Leftovers left, String spelling) {
     return left.getOtherSubjectsList().stream().anyMatch(one -> one.getStoredAs().equals(spelling));
   }

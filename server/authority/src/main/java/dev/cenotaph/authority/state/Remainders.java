@@ -14,8 +14,7 @@ record Remainders(Completion completion) {
   /** Adds the kept rows. */
   Erasure.Builder summarise(Erasure.Builder erasure, List<Duty> duties) {
     if (completion.records().inspections().isRetained(erasure.getId())) {
-      erasure.setNothingFound(false);
-      for (Duty duty : duties) {
+      for (Duty duty : duties.stream().filter(each -> !each.store().hasRetired()).toList()) {
         for (Retained kept : leftovers(duty).getRetainedList()) {
           erasure.addRetainedBuilder().setStore(duty.name()).setKept(kept);
         }
@@ -34,10 +33,15 @@ record Remainders(Completion completion) {
       progress.setRowsKept(Leftover.keptRows(left)).addAllStoredAs(Leftover.undeclared(left));
       if (left.getRetainedCount() > 0) {
         progress.clearVerifiedAtMs();
+        long retiredAtMs = duty.store().getRetired().getIntent().getAtMs();
+        erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), retiredAtMs));
       } else if (left.getRetentionEndedAtMs() != 0) {
         // Sweeps that are years apart are not known to add up.
-        progress.setCountExact(false).setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), left));
-        erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), left));
+        long endedAtMs = left.getRetentionEndedAtMs();
+        progress
+            .setCountExact(false)
+            .setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), endedAtMs));
+        erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), endedAtMs));
       }
       List<StoreFault> faults =
           StoreFaults.stopping(completion.nodes().get(duty.node()).kept().record().getFaultsList());
@@ -49,8 +53,8 @@ record Remainders(Completion completion) {
     return erasure.getRetainedCount() > 0 ? erasure.clearFirstCompletedAtMs() : erasure;
   }
 
-  private static long noSooner(long atMs, Leftovers left) {
-    return atMs == 0 ? 0 : Math.max(atMs, left.getRetentionEndedAtMs());
+  private static long noSooner(long atMs, long leastMs) {
+    return atMs == 0 ? 0 : Math.max(atMs, leastMs);
   }
 
   private Leftovers leftovers(Duty duty) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  */
 record ResponsibleNodes(Member owner, long position, List<NodeState> nodes, ProgressTable records) {
   boolean confirmed() {
-    if (!nodes.get(owner.number()).progress().contains(position)) {
+    if (!nodes.get(owner.number()).progress().contains(position) || retiredWithKeptRows()) {
       return false;
     }
     int first = owner.store().getFirstNode();
@@ -22,6 +22,12 @@ record ResponsibleNodes(Member owner, long position, List<NodeState> nodes, Prog
       }
     }
     return true;
+  }
+
+  /** Such a store never counted zero, and nobody will see the rows go. */
+  private boolean retiredWithKeptRows() {
+    return owner.store().hasRetired()
+        && records.inspections().leftovers(owner.number(), position).getRetainedCount() > 0;
   }
 
   /** Oldest first. */

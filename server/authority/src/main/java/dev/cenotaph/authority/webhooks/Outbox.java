@@ -131,7 +131,7 @@ final class Outbox {
   }
 
   private Stream<Message> of(Event event) {
-    if (event.getType().equals("retention_ended")) {
+    if (Set.of("retention_ended", "retention_abandoned").contains(event.getType())) {
       return completedByTime(event);
     }
     String type = EVENT_TYPES.get(event.getType());
@@ -213,7 +213,7 @@ final class Outbox {
     long atMs =
         erasure.getStoresMap().values().stream()
             .mapToLong(StoreProgress::getVerifiedAtMs)
-            .reduce(entry.intent().getAtMs(), Math::max);
+            .reduce(Math.max(entry.intent().getAtMs(), erasure.getFirstCompletedAtMs()), Math::max);
     return new Message(
         new Message.Key(Feed.COMPLETED, entry.id()),
         erasure.getRetainedCount() > 0 ? "erasure.retained" : "erasure.completed",

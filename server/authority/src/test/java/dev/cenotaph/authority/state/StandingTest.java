@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.authority.state.PartialCensus.Tally;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Finds;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Inspected;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import dev.cenotaph.protocol.v1.SubjectChange;
@@ -32,6 +37,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What an erasure claims when stores come and go, and when counts may be lost. */
 class StandingTest {
+  private static final Finding KEEPS =
+      Finding.newBuilder().addRetained(Retained.newBuilder().setRows(2).setUntilMs(9000)).build();
+
   private FenceMachine machine;
 
   /** The last command's index, which is its time too. */
@@ -136,6 +144,58 @@ class StandingTest {
   }
 
   @Test
+  void keptRowsAndOtherSpellingsAreNeverNothingEvenOnceTheyHaveGone() {
+    erase(0, 3);
+    apply(inspected("kv-0", 3, KEEPS, Finding.newBuilder().addStoredAs("S1").build()));
+    apply(inspected("kv-0", 3));
+
+    assertThat(IntStream.rangeClosed(1, 3).filter(id -> erasure(id).getNothingFound()))
+        .containsExactly(3);
+  }
+
+  @Test
+  void aStoreThatIsRetiredWithKeptRowsIsUnconfirmedAndNoLongerWaitedFor() {
+    register("books", 1);
+    erase(0, 3);
+    apply(inspected("books-0", 3, KEEPS, KEEPS));
+    apply(inspected("kv-0", 3, Finding.getDefaultInstance(), KEEPS));
+    apply(Change.newBuilder().setRetire("books"));
+
+    assertThat(first().getRetainedList()).isEmpty();
+    assertThat(first().getUnconfirmedStoresList()).containsExactly("books");
+    assertThat(first().getStoresOrThrow("books").getRowsKept()).isEqualTo(2);
+    assertThat(first().getFirstCompletedAtMs()).isEqualTo(now);
+    assertThat(first().getNothingFound()).isFalse();
+    assertThat(read(view -> view.aftermath(1).get(1).getAccount().getConfirmed())).contains(false);
+    assertThat(erasure(2).getRetainedList()).map(kept -> kept.getStore()).containsExactly("kv");
+    assertThat(erasure(3).getUnconfirmedStoresList()).isEmpty();
+    assertThat(read(view -> view.catalog().retainedCount())).contains(1L);
+  }
+
+  @Test
+  void afterARecoveryKeptRowsStayOnRecordAndAnyThatWereDueMayHaveGone() {
+    erase(0, 1);
+    apply(inspected("kv-0", 1, KEEPS));
+    apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(1000)));
+
+    assertThat(first().getPendingStoresList()).containsExactly("kv");
+    assertThat(first().getRetainedCount()).isOne();
+    assertThat(read(view -> view.stores().get(0).nodes().get(0).custody()))
+        .map(NodeCustody::getRetentionEndedThroughMs)
+        .contains(now);
+
+    apply(
+        Change.newBuilder()
+            .setStart(StartRequest.newBuilder().setNode("kv-0").setBootId(8).setReplaces(1)));
+    Receipt.Builder again = inspected("kv-0", 1, KEEPS);
+    again.getFromBuilder().setNumber(2).setEra(1001);
+    apply(again);
+    assertThat(first().getPendingStoresList()).isEmpty();
+    assertThat(first().getFirstCompletedAtMs()).isZero();
+    assertThat(read(view -> view.catalog().retainedCount())).contains(1L);
+  }
+
+  @Test
   void aRepeatedSweepCountsNoRowTwiceAndACrashLosesNone() {
     erase(0, 1);
     apply(receipt("kv-0", 0).setCountedFrom(1).addReports(swept(1, 100).setRowsLeft(500)));
@@ -233,6 +293,16 @@ class StandingTest {
             Observation.newBuilder()
                 .setAtMs(now + 1)
                 .setFound(Finds.newBuilder().addFinds(Find.newBuilder().setPosition(1))));
+  }
+
+  /** The findings are those of the first erasures, in order. */
+  private Receipt.Builder inspected(String node, long through, Finding... findings) {
+    Receipt.Builder receipt = receipt(node, through).setCountedFrom(1);
+    Inspected.Builder found = Inspected.newBuilder().setVerified(receipt.getVerified());
+    for (int i = 0; i < findings.length; i++) {
+      found.addRemaindersBuilder().setPosition(i + 1).setFinding(findings[i]);
+    }
+    return receipt.addObservations(Observation.newBuilder().setAtMs(now + 1).setInspected(found));
   }
 
   private Receipt.Builder receipt(String node, long through) {

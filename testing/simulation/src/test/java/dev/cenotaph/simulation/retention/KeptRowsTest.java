@@ -106,6 +106,42 @@ class KeptRowsTest extends Scenario {
   }
 
   @Test
+  void keptRowsComeBackOnRecordFromABackupTakenJustBeforeTheirConfirmation() {
+    Books.Data without = books.data.copy();
+    books.add("ann", 1, inSeconds(1000));
+    bank.ask(authority -> authority.erase(List.of(Bank.change("ann", 0)), "operator"), done -> {});
+    assertThat(world.runUntil(() -> books.data.progress.contains(1), Duration.ofSeconds(5)))
+        .isTrue();
+    Books.Data with = books.data.copy();
+    bank.restore(without);
+    pass(10);
+    assertThat(stage(1)).isEqualTo(Stage.COMPLETE);
+
+    bank.restore(with);
+    pass(10);
+    assertThat(stage(1)).isEqualTo(Stage.RETAINED);
+  }
+
+  @Test
+  void anErasureCompletesThoughARestoreTookItsKeptRowAndLeftItsProgress() {
+    Books.Data without = books.data.copy();
+    books.add("ann", 1, inSeconds(60));
+    Books.Data with = books.data.copy();
+    bank.restore(without);
+    long id = bank.erase("ann");
+    pass(10);
+    Books.Data sweptWithout = books.data.copy();
+    bank.restore(with);
+    pass(10);
+    assertThat(stage(id)).isEqualTo(Stage.RETAINED);
+
+    bank.restore(sweptWithout);
+    pass(70);
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+    assertThat(bank.read(view -> view.directives("bank-0")).hasOverdue()).isFalse();
+  }
+
+  @Test
   void aSweeperThatSparesDueRowsRaisesAnAlert() {
     books.add("ann", 1, inSeconds(10));
     long id = bank.erase("ann");
