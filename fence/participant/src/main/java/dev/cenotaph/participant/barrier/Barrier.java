@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class Barrier {
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
   private long roster;
+  private Set<String> storesInService = Set.of();
   private long sent;
   private long passed;
 
@@ -124,6 +126,11 @@ public final class Barrier {
     return roster;
   }
 
+  /** Whether a node's store was in service under that roster. Its name ends with its shard. */
+  boolean inService(String node) {
+    return storesInService.contains(node.substring(0, Math.max(0, node.lastIndexOf('-'))));
+  }
+
   /** Sends the next round as soon as the pacer allows. */
   public void request() {
     requestAt(loop.nanos());
@@ -171,6 +178,7 @@ public final class Barrier {
             .setFrom(from)
             .setPosition(fences.position())
             .setDirectivesVersion(directives.getVersion())
+            .setRoster(roster)
             .setMaxFences(MemberRoute.FEW_FENCES);
     lease.sending(request);
     router.send(request.build(), isHedge);
@@ -207,7 +215,10 @@ public final class Barrier {
 
   private void receiveCurrent(int number, BarrierReply reply) {
     router.memberAnswered(number, reply.getRound());
-    roster = Math.max(roster, reply.getRoster());
+    if (reply.getRoster() > roster) {
+      roster = reply.getRoster();
+      storesInService = Set.copyOf(reply.getStoresInServiceList());
+    }
     long held = fences.position();
     boolean agrees = absorb(fences, reply, listener::fetched);
     quorum.count(number, reply, held, agrees);

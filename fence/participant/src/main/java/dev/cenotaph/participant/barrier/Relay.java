@@ -66,7 +66,9 @@ public final class Relay {
     while (!waiting.isEmpty() && waiting.peek().round <= barrier.passed()) {
       Waiting next = waiting.remove();
       long after = Math.min(next.request.getPosition(), fences.position());
-      if (fences.position() - after <= MAX_FENCES) {
+      // A retired store has no need to know who is erased.
+      if (fences.position() - after <= MAX_FENCES
+          && barrier.inService(next.request.getFrom().getNode())) {
         answers.increment();
         next.answer.accept(
             since(after).setRound(next.request.getRound()).setRoster(barrier.roster()).build());

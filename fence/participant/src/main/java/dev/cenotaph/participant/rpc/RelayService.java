@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.rpc.ServedStream;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +23,26 @@ public final class RelayService extends ParticipationGrpc.ParticipationImplBase 
 
   @Override
   public StreamObserver<BarrierRequest> barrier(StreamObserver<BarrierReply> replies) {
-    Callers.require(Role.NODE);
-    return new Stream(replies);
+    return new Stream(Callers.require(Role.NODE).name(), replies);
   }
 
   private final class Stream extends ServedStream<BarrierRequest, BarrierReply> {
-    Stream(StreamObserver<BarrierReply> replies) {
+    private final String caller;
+
+    Stream(String caller, StreamObserver<BarrierReply> replies) {
       super(replies);
+      this.caller = caller;
     }
 
     @Override
     protected void receive(BarrierRequest request) {
       if (request.getRound() == 0 || request.getPosition() < 0) {
         throw new IllegalArgumentException("A barrier's round or position is out of range");
+      }
+      if (!request.getFrom().getNode().equals(caller)) {
+        throw Status.PERMISSION_DENIED
+            .withDescription("Node " + caller + " may ask only for itself")
+            .asRuntimeException();
       }
       Participant participant = current.get();
       if (participant != null) {

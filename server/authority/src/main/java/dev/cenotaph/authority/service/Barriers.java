@@ -118,6 +118,9 @@ public final class Barriers {
     if (directives.getVersion() > request.getDirectivesVersion()) {
       reply.setDirectives(directives);
     }
+    if (view.roster() > request.getRoster()) {
+      reply.addAllStoresInService(view.storesInService());
+    }
     return reply
         .setRound(request.getRound())
         .setStanding(standing)

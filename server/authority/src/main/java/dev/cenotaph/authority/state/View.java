@@ -171,10 +171,15 @@ public final class View {
     return roster.get();
   }
 
+  public List<String> storesInService() {
+    return completion.registry().active().map(Registration::getStore).toList();
+  }
+
   /** After a recovery the count starts far above any that the lost state could have reached. */
   private long countRoster() {
     return epoch.number()
         + completion.nodes().stream().mapToLong(NodeState::incarnation).sum()
+        + completion.registry().stores().size()
         + completion.registry().stores().stream().filter(Registration::hasRetired).count();
   }
 
