@@ -1328,12 +1328,13 @@ components:
         rows_kept: {type: integer, description: "Those of the rows that are kept by rule"}
     HoldCounts:
       type: object
-      required: [holds, held_requests, confirmed]
+      required: [holds, held_requests, confirmed, rollback]
       additionalProperties: false
       properties:
         holds: {type: integer}
         held_requests: {type: integer}
         confirmed: {type: boolean, description: "False from a recovery until confirmHolds; nobody is erased meanwhile"}
+        rollback: {type: [string, "null"], description: "Set while the authority is on old disks, which only a recovery mends"}
     Hold:
       type: object
       required: [id, subject, reason, state, placed_by, placed_at, expires_at, ended_by, ended_at]

@@ -70,15 +70,19 @@ export function holdsPage({ query, signal, operator }) {
   );
 }
 
-/** Empty, except between a recovery of the authority and the confirmation of its holds. */
+/** Empty, unless the authority is on old disks, or is recovered and its holds are unconfirmed. */
 function recoveryNotice(signal, operator) {
   const element = h("div", { hidden: true });
   const refresh = live({
     signal,
     pauseMs: 3000,
     load: () => get("/v1/holds/counts"),
-    show: ({ confirmed }) => {
+    show: ({ confirmed, rollback }) => {
       element.hidden = confirmed;
+      if (rollback) {
+        update(element, notice("bad", `${rollback}.`));
+        return;
+      }
       update(
         element,
         !confirmed &&

@@ -32,8 +32,11 @@ final class HoldRoutes {
 
   record Request(@Nullable String subject, @Nullable String reason, @Nullable String expiresAt) {}
 
-  /** {@code confirmed} is false from a recovery until an operator confirms the holds. */
-  record Counts(long holds, long heldRequests, boolean confirmed) {}
+  /**
+   * @param confirmed false from a recovery until an operator confirms the holds
+   * @param rollback what to do if the authority is on old disks, which no confirmation mends
+   */
+  record Counts(long holds, long heldRequests, boolean confirmed, @Nullable String rollback) {}
 
   HoldRoutes(Authority authority, Previews previews) {
     this.previews = previews;
@@ -90,7 +93,12 @@ final class HoldRoutes {
     HoldBook book = Calls.await(controls.read(view -> view.controls().holds()));
     HoldBook.Numbers now = book.numbers();
     Bodies.write(
-        context, new Counts(now.active().size(), now.waiting().size(), !book.unconfirmed()));
+        context,
+        new Counts(
+            now.active().size(),
+            now.waiting().size(),
+            !book.unconfirmed(),
+            book.rollback().orElse(null)));
   }
 
   private void list(Context context) {
