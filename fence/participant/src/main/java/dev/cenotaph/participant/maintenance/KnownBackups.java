@@ -3,10 +3,12 @@ package dev.cenotaph.participant.maintenance;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.v1.BackupList;
 import dev.cenotaph.protocol.v1.BackupRecord;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The backups that a node's certificates name.
@@ -26,7 +28,10 @@ final class KnownBackups {
     }
   }
 
+  private static final int DELETIONS_KEPT = 1000;
+
   private final boolean external;
+  private final Map<String, Long> deletedAtMs = new TreeMap<>();
   private final Map<Name, BackupRecord> known = new HashMap<>();
 
   KnownBackups(boolean external) {
@@ -36,6 +41,9 @@ final class KnownBackups {
   /** Takes in what the authority holds. */
   void remember(BackupList remembered) {
     remembered.getBackupsList().forEach(backup -> known.putIfAbsent(Name.of(backup), backup));
+    remembered
+        .getDeletedList()
+        .forEach(gone -> deletedAtMs.merge(gone.getId(), gone.getAtMs(), Math::max));
   }
 
   /** Takes in what the store lists now, and gives the whole list, oldest first. */
@@ -45,14 +53,19 @@ final class KnownBackups {
     listed.stream()
         .map(KnownBackups::toMessage)
         .forEach(backup -> known.put(Name.of(backup), backup));
-    for (BackupCatalog.Deletion gone : deleted) {
-      known.keySet().removeIf(name -> name.id.equals(gone.id()) && name.takenAtMs <= gone.atMs());
+    deleted.forEach(gone -> deletedAtMs.merge(gone.id(), gone.atMs(), Math::max));
+    known
+        .keySet()
+        .removeIf(name -> name.takenAtMs <= deletedAtMs.getOrDefault(name.id, Long.MIN_VALUE));
+    while (deletedAtMs.size() > DELETIONS_KEPT) {
+      deletedAtMs.remove(
+          Collections.min(deletedAtMs.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
     Comparator<BackupRecord> oldestFirst =
         Comparator.comparingLong(BackupRecord::getTakenAtMs).thenComparing(BackupRecord::getId);
-    return BackupList.newBuilder()
-        .addAllBackups(known.values().stream().sorted(oldestFirst).toList())
-        .build();
+    BackupList.Builder list = BackupList.newBuilder();
+    deletedAtMs.forEach((id, atMs) -> list.addDeletedBuilder().setId(id).setAtMs(atMs));
+    return list.addAllBackups(known.values().stream().sorted(oldestFirst).toList()).build();
   }
 
   private static BackupRecord toMessage(BackupCatalog.Entry backup) {

@@ -39,6 +39,14 @@ class KnownBackupsTest {
   }
 
   @Test
+  void aDeletedBackupStaysUnlistedWhenARestoreBringsItsNoteBack() {
+    KnownBackups earlier = new KnownBackups(true);
+    known.remember(earlier.update(List.of(TUESDAY), List.of(new Deletion("monday", 25)), 30));
+
+    assertThat(names(known.update(List.of(MONDAY), List.of(), 40))).containsExactly("tuesday@20");
+  }
+
+  @Test
   void aBuiltInStoresListIsWhole() {
     KnownBackups builtIn = new KnownBackups(false);
     builtIn.remember(known.update(List.of(MONDAY, TUESDAY), List.of(), 30));
