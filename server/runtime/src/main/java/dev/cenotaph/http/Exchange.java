@@ -86,6 +86,11 @@ public final class Exchange {
     return memory;
   }
 
+  /** Holds one for as long as the call may block a thread on a long answer. */
+  public Claim sender() {
+    return sender;
+  }
+
   /** Completes once the call may block a thread on a long answer. What follows must not block. */
   public CompletableFuture<Void> awaitSender() {
     return sender.await(1, Size.LARGE);

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads whose results stay in memory only while their caller has room for them.
@@ -107,9 +108,10 @@ final class BoundedReads {
    * Jobs that were dropped would stay hidden and count as delivered, so a take asks for room before
    * it runs. They are taken on one thread, so at most one page goes over the limit.
    *
+   * @param sender for the thread that a long answer holds; null if the answer needs none
    * @return a future whose cancellation ends the wait for jobs
    */
-  CompletableFuture<List<StoredRow>> take(Claim claim, Take take) {
+  CompletableFuture<List<StoredRow>> take(Claim claim, @Nullable Claim sender, Take take) {
     AtomicBoolean hadRoom = new AtomicBoolean(true);
     CompletableFuture<List<StoredRow>> first =
         store.take(
@@ -117,19 +119,32 @@ final class BoundedReads {
             take.visibility,
             take.patience,
             () -> {
-              hadRoom.set(claim.tryHold(0, Size.LARGE));
+              hadRoom.set(
+                  claim.tryHold(0, Size.LARGE)
+                      && (sender == null || sender.tryHold(0, Size.LARGE)));
               return hadRoom.get();
             });
     Supplier<CompletableFuture<List<StoredRow>>> again =
-        () -> store.take(take.max, take.visibility, Duration.ZERO, claim::isOpen);
+        () ->
+            (sender == null ? NOW : sender.await(1, Size.LARGE))
+                .thenCompose(
+                    turn -> store.take(take.max, take.visibility, Duration.ZERO, claim::isOpen));
     CompletableFuture<List<StoredRow>> jobs =
-        first.thenCompose(
-            taken -> {
-              claim.hold(length(taken));
-              return hadRoom.get()
-                  ? first
-                  : inTurn(claim, MOST_PAGE_BYTES, again, BoundedReads::length);
-            });
+        first
+            .thenCompose(
+                taken -> {
+                  claim.hold(length(taken));
+                  return hadRoom.get()
+                      ? first
+                      : inTurn(claim, MOST_PAGE_BYTES, again, BoundedReads::length);
+                })
+            .thenApply(
+                taken -> {
+                  if (sender != null) {
+                    sender.hold(length(taken) > Capacity.SMALL_BYTES ? 1 : 0);
+                  }
+                  return taken;
+                });
     jobs.whenComplete((taken, failure) -> first.cancel(false));
     return jobs;
   }

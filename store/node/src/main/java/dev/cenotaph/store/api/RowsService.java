@@ -127,6 +127,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             () ->
                 reads.take(
                     CallCosts.claim(),
+                    null,
                     requests.take(toUnsignedLong(request.getMax()), visibility, wait)));
     call(client).setOnCancelHandler(() -> jobs.cancel(false));
     answer(client, jobs, Messages::jobs);

@@ -150,8 +150,8 @@ final class StoreRoutes {
         call,
         reads.take(
             Exchange.of(call).memory(),
+            Exchange.of(call).sender(),
             requests.take(max, visibility, seconds(take.waitS(), Duration.ZERO))),
-        BoundedReads::length,
         jobs -> {
           Routes.recheck(call);
           rows.write(call, new Page(jobs, ""));

@@ -1,0 +1,49 @@
+package dev.cenotaph.store.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.capacity.ClientConnection;
+import dev.cenotaph.protocol.capacity.OverloadedException;
+import dev.cenotaph.protocol.capacity.ResourcePool;
+import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
+import dev.cenotaph.protocol.config.StoreKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BoundedReadsTest {
+  private static final BoundedReads.Take ONE =
+      new BoundedReads.Take(1, Duration.ofHours(1), Duration.ZERO);
+
+  @Test
+  void aTakeThatFindsNoThreadToSendOnLeavesTheJobUntaken(@TempDir Path folder) throws IOException {
+    Capacity capacity = Capacity.of(1 << 30, 128);
+    ClientConnection worker = capacity.connections().accept(null);
+    ResourcePool senders = new ResourcePool("threads", 16, 0);
+    Claim others = senders.claim(worker, "app");
+    Claim more = senders.claim(worker, "app");
+    others.hold(4);
+    more.hold(4);
+    try (ApiFixture api = new ApiFixture(folder, StoreKind.QUEUE, 1)) {
+      Value large = new Value.InMemory(ByteString.copyFrom(new byte[2 * Capacity.SMALL_BYTES]));
+      api.store.apply(new Change.Put(1, "ann", 1, "k", large));
+      BoundedReads reads = new BoundedReads(api.store, capacity);
+      Claim memory = capacity.memory().claim(worker, "app");
+
+      assertThatThrownBy(() -> reads.take(memory, senders.claim(worker, "app"), ONE).join())
+          .hasCauseInstanceOf(OverloadedException.class);
+
+      others.close();
+      more.close();
+      assertThat(reads.take(memory, senders.claim(worker, "app"), ONE).join()).hasSize(1);
+      assertThat(senders.held()).isOne();
+    }
+  }
+}
