@@ -32,9 +32,11 @@ public final class PostgresStore implements SharedStore {
   private final Inspector verifier;
   private final RowReader reader;
   private final Custody custody;
+  private final String address;
 
   private PostgresStore(PostgresConfig config, Database database) throws IOException {
     this.database = database;
+    address = config.url().replaceFirst("[?].*", "");
     engine = new PostgresEngine(database, config);
     Unnameable unnameable = new Unnameable();
     verifier = new PostgresVerifier(database, new Doctor(config), unnameable);
@@ -143,6 +145,11 @@ public final class PostgresStore implements SharedStore {
   public String lastBeat() throws IOException {
     String read = "SELECT concat(pg_sequence_last_value('cenotaph.heartbeat'))";
     return database.control().stepwise(sql -> sql.texts(read)).get(0);
+  }
+
+  @Override
+  public String address() {
+    return address;
   }
 
   @Override

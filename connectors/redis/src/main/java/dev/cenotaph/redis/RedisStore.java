@@ -29,8 +29,10 @@ public final class RedisStore implements SharedStore {
   private final KeyPattern pattern;
   private final RedisEngine engine;
   private final KeyScan scan;
+  private final String address;
 
-  private RedisStore(Server server, KeyPattern pattern) {
+  private RedisStore(Server server, KeyPattern pattern, String address) {
+    this.address = address;
     this.server = server;
     this.pattern = pattern;
     engine = new RedisEngine(server, pattern);
@@ -51,7 +53,7 @@ public final class RedisStore implements SharedStore {
     Server server = new Server(config.connect(), new Server.Setup(node, cluster, config.pattern()));
     try {
       server.inspect();
-      return new RedisStore(server, config.keys());
+      return new RedisStore(server, config.keys(), config.url().replaceFirst("//.*@", "//"));
     } catch (IOException e) {
       server.close();
       throw e;
@@ -86,6 +88,11 @@ public final class RedisStore implements SharedStore {
   @Override
   public String lastBeat() throws IOException {
     return server.lastBeat();
+  }
+
+  @Override
+  public String address() {
+    return address;
   }
 
   @Override

@@ -202,6 +202,9 @@ public final class Agent {
 
   private void standBy(SharedStore store, Participant follower)
       throws IOException, InterruptedException {
+    if (node.config().self().standby()) {
+      awaitPairing(store);
+    }
     takeover.restart();
     String beat = store.lastBeat();
     LOG.info("{} is standing by", node.config().name());
@@ -215,6 +218,20 @@ public final class Agent {
       standingBy = false;
     }
     LOG.info("No agent is at work on the store, so {} takes over", node.config().name());
+  }
+
+  private void awaitPairing(SharedStore store) throws IOException, InterruptedException {
+    Pairing pairing = new Pairing(Path.of(node.config().self().dataDir()), store.address());
+    if (pairing.exists()) {
+      return;
+    }
+    trouble = "it has yet to see the first agent's heartbeat at " + store.address();
+    LOG.warn("{} cannot take over: {}", node.config().name(), trouble);
+    String first = store.lastBeat();
+    while (store.lastBeat().equals(first)) {
+      rest(POLL);
+    }
+    pairing.save();
   }
 
   private void watch(AgentIncarnation opened) throws IOException, InterruptedException {

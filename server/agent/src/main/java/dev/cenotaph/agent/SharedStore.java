@@ -22,4 +22,10 @@ public interface SharedStore extends ExternalStore {
    * other call that reaches the store until it takes over.
    */
   String lastBeat() throws IOException;
+
+  /**
+   * Where this agent is configured to find the store, such as a URL without its password. A second
+   * agent takes over only at an address where it has seen the first one's heartbeat.
+   */
+  String address();
 }

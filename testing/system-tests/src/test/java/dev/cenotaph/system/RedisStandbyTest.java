@@ -78,6 +78,7 @@ class RedisStandbyTest {
         for (int i = 0; i < KEYS; i++) {
           assertThat(put("ann", "k" + i)).isInstanceOf(Outcome.Accepted.class);
         }
+        aStandbyAtAnotherServerNeverTakesOver(dir, first);
         try (AgentProcess second = new AgentProcess(nodes, SECOND, Cenotaph.class, args)) {
           Future<List<String>> failures = threads.submit(this::query);
           takeOver(first::kill, SECOND, first::start);
@@ -95,6 +96,23 @@ class RedisStandbyTest {
     } finally {
       running = false;
       threads.shutdownNow();
+    }
+  }
+
+  private void aStandbyAtAnotherServerNeverTakesOver(Path dir, AgentProcess first)
+      throws Exception {
+    Path config = dir.resolve("wrong.json");
+    try (TestRedis wrong = new TestRedis(Files.createDirectory(dir.resolve("wrong")), false)) {
+      Json.MAPPER.writeValue(config.toFile(), wrong.config());
+      String[] args = {"redis", "agent", config.toString()};
+      try (AgentProcess second = new AgentProcess(cluster, SECOND, Cenotaph.class, args)) {
+        awaitStatus(SECOND, "has yet to see the first agent's heartbeat");
+        // A takeover would be due after 3.25 s.
+        Thread.sleep(5000);
+        awaitStatus(SECOND, "has yet to see the first agent's heartbeat");
+        first.awaitReady();
+        second.kill();
+      }
     }
   }
 
@@ -168,11 +186,12 @@ class RedisStandbyTest {
   }
 
   private void awaitStandingBy(String agent) {
+    awaitStatus(agent, "standing by");
+  }
+
+  private void awaitStatus(String agent, String text) {
     String token = cluster.tokens.operator();
-    soon()
-        .until(
-            () ->
-                cluster.send(agent, token, "GET", "/v1/status", "").body().contains("standing by"));
+    soon().until(() -> cluster.send(agent, token, "GET", "/v1/status", "").body().contains(text));
   }
 
   private Outcome put(String subject, String key) {
