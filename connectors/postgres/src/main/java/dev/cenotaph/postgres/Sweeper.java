@@ -119,7 +119,7 @@ final class Sweeper {
   /** Takes the subject out of the rows that stay. */
   private void cut(Link link) throws SQLException {
     PersonalTable table = link.table();
-    String stays = table.anonymizes() ? "true" : claims.anyLive(table.linksOtherThan(link), "t");
+    String stays = table.anonymizes() ? "true" : hasAnotherOwner(link);
     List<String> changes = new ArrayList<>();
     table.nulledWith(link).forEach(column -> changes.add(column.sql() + " = NULL"));
     if (link instanceof Link.Direct direct && direct.generation() != null) {
@@ -147,6 +147,22 @@ final class Sweeper {
       }
       rows.forEach(this::count);
     }
+  }
+
+  /**
+   * An erased owner whom the row names counts too. Deleting it now would leave that owner's own
+   * sweep to report that no row was found.
+   */
+  private String hasAnotherOwner(Link link) {
+    List<Link> others = link.table().linksOtherThan(link);
+    String named =
+        Quote.any(
+            others,
+            other ->
+                other instanceof Link.Direct direct && !link.cutBy().isEmpty()
+                    ? "(%s AND %s <> w.subject)".formatted(direct.present("t"), direct.subject("t"))
+                    : "false");
+    return "(%s OR %s)".formatted(claims.anyLive(others, "t"), named);
   }
 
   /** Files the rows under their erased owners, and returns their places. */

@@ -61,6 +61,27 @@ class SharedRowsTest extends AttachedBank {
   }
 
   @Test
+  void aSharedRowCountsForEachOwnerThoughAllAreErasedBeforeAnySweep() throws Exception {
+    add(
+        """
+        CREATE TABLE gifts (giver text, taker text);
+        CREATE TABLE reviews (author text, body text);
+        INSERT INTO gifts VALUES ('cy', 'di'), ('ed', 'flo'), ('gus', 'bo');
+        INSERT INTO reviews VALUES ('hal', 'Fine')""",
+        """
+        {"name": "public.gifts", "subject": ["giver", "taker"]},
+        {"name": "public.reviews", "subject": "author", "anonymize": ["author"]}""");
+    for (String subject : List.of("cy", "di", "ed", "flo")) {
+      fence(subject, 2);
+    }
+
+    assertThat(store.engine().sweep(List.of(all("cy"), all("di")), 100)).containsExactly(1, 1);
+    assertThat(List.of(sweep("ed", 100), sweep("flo", 100), erase("gus"), erase("hal")))
+        .containsOnly(1L);
+    assertThat(server.sql("SELECT taker FROM gifts")).containsExactly("bo");
+  }
+
+  @Test
   void eachOwnerHasAGenerationOfItsOwn() throws Exception {
     erase("ann");
     fence("ann", 3);
