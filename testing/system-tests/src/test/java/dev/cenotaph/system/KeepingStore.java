@@ -190,6 +190,15 @@ public final class KeepingStore implements ExternalStore, RetainingEngine, Inspe
           .setWhyKept(WHY)
           .setKeptUntilMs(dueAtMs(CHECKS, subject));
     }
+    if (subject.equals("joint")) {
+      preview
+          .addTablesBuilder()
+          .setTable(ACCOUNTS)
+          .setAnonymized(2)
+          .setShared(3)
+          .setBlocking(4)
+          .setWhyBlocking("loans refer to them");
+    }
     return preview.build();
   }
 

@@ -67,6 +67,17 @@ class StoreReportsTest {
   }
 
   @Test
+  void aPreviewGivesWhatWouldBeAnonymizedSharedOrInTheWay() throws Exception {
+    JsonNode preview = get("/v1/subjects/joint/preview");
+    JsonNode table = preview.at("/stores/bank/tables/0");
+
+    assertThat(List.of("deleted", "anonymized", "shared", "blocking", "why_blocking"))
+        .map(field -> table.get(field).asText())
+        .containsExactly("0", "2", "3", "4", "loans refer to them");
+    assertThat(preview.get("warnings").toString()).contains("blocked");
+  }
+
+  @Test
   void anErasureSaysWhatIsKeptAndCompletesByItself() throws Exception {
     bank.put(ACCOUNTS, "ann", 0);
     bank.put(CHECKS, "ann", LATER_MS);
