@@ -81,3 +81,12 @@ safe side.
 **Exports.** A `SCAN` cursor means something else to a restarted server, so an export ended in good order without some
 keys. The agent now tags every store's cursors with the data's lineage, or with the incarnation if the store gives none,
 and refuses any other.
+
+The authority now keeps the newest 1,000 deletions of backups too, so a note that a restore brings back stays unlisted.
+
+## A standby at the wrong server
+
+One takeover was still one too many. To the authority, the wrong server looks like a restore: it is swept, and confirms zero, while
+the real store closes. Asking the other agent whether it is alive would not help once it had died, and requiring some heartbeat
+would let a copy of the database through. So the second agent takes over only at an address where it has seen the heartbeat move,
+and records that address in its data folder. The first agent's configuration defines the store, as a single agent's does.
