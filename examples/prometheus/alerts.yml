@@ -66,7 +66,7 @@ groups:
       - alert: CenotaphStoreFault
         expr: max(cenotaph_faults_open) > 0
         labels: {severity: page}
-        annotations: {summary: "A store has a fault and confirms no erasure; cenotaph alerts names it"}
+        annotations: {summary: "A store has a fault, and may confirm no erasure; cenotaph alerts names it"}
       - alert: CenotaphRefusalsNotShipped
         expr: cenotaph_audit_spool_bytes > 1e6
         for: 10m

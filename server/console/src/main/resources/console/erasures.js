@@ -117,7 +117,7 @@ function alertNotice(alerts) {
     alerts.length > 0 &&
     notice(
       "bad",
-      faults > 0 && `${count(faults, "store fault")} stopping erasures. `,
+      faults > 0 && `${count(faults, "store fault")} to mend. `,
       sweeps > 0 && `${count(sweeps, "sweep")} failing repeatedly. `,
       h("a", { href: "#/stores" }, "See the stores"),
     )

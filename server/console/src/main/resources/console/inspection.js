@@ -4,13 +4,18 @@ import { card, code, column, notice, numeric, table } from "./widgets.js";
 
 export const faultName = ({ kind, name }) => `${kind.replaceAll("_", " ")} ${name}`;
 
+const stopsErasures = ({ kind }) => kind !== "unnameable_owner";
+
+function effect(fault) {
+  if (!stopsErasures(fault)) return "Not held up";
+  return fault.may_hold_erased_rows ? "All are partial" : "New ones stay partial";
+}
+
 const FAULT_COLUMNS = [
   column("Node", (a) => a.node),
   column("Fault", (a) => h("strong", null, faultName(a.fault))),
   column("Detail", (a) => a.fault.detail),
-  column("Erasures", (a) =>
-    a.fault.may_hold_erased_rows ? "All are partial" : "New ones stay partial",
-  ),
+  column("Erasures", (a) => effect(a.fault)),
 ];
 
 const KEPT_COLUMNS = [
@@ -36,9 +41,7 @@ const TABLE_COLUMNS = [
 
 export function faultsCard(alerts) {
   const faults = alerts.filter((alert) => alert.fault);
-  return (
-    faults.length > 0 && card("Faults that stop erasures and exports", table(FAULT_COLUMNS, faults))
-  );
+  return faults.length > 0 && card("Store faults", table(FAULT_COLUMNS, faults));
 }
 
 export function keptCard({ retained }) {

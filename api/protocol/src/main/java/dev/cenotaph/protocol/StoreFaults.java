@@ -27,9 +27,11 @@ public final class StoreFaults {
    * raises an alert: any app can write one, and it casts no doubt on another subject's count.
    */
   public static List<StoreFault> stopping(List<StoreFault> faults) {
-    return faults.stream()
-        .filter(fault -> fault.getKind() != StoreFault.Kind.UNNAMEABLE_OWNER)
-        .toList();
+    return faults.stream().filter(fault -> stops(fault.getKind())).toList();
+  }
+
+  public static boolean stops(StoreFault.Kind kind) {
+    return kind != StoreFault.Kind.UNNAMEABLE_OWNER;
   }
 
   /** Names the first few. */

@@ -17,7 +17,8 @@ public interface Inspector extends Verifier {
   /**
    * Looks at the store afresh. It is called every second, before and after each batch of sweeps, at
    * the end of a patrol, and for each preview and page of an export. While it reports a fault, the
-   * node sweeps, confirms and exports nothing, and no patrol is clean.
+   * node sweeps, confirms and exports nothing, and no patrol is clean. An unnameable owner only
+   * raises an alert.
    */
   Survey survey() throws IOException;
 

@@ -174,7 +174,7 @@ final class Previews {
         .anyMatch(table -> table.blocking() > 0)) {
       warnings.add("blocked");
     }
-    if (counts.values().stream().anyMatch(count -> !count.faults.isEmpty())) {
+    if (counts.values().stream().anyMatch(count -> FaultView.anyStops(count.faults))) {
       warnings.add("store_fault");
     }
     if (held) {

@@ -117,7 +117,7 @@ final class RegisteredStores {
             .toList();
     long backlog = nodes.stream().mapToLong(NodeView::backlog).max().orElse(0);
     StoreStatus.Decision retired = store.retired();
-    boolean faulty = nodes.stream().anyMatch(node -> !node.faults.isEmpty());
+    boolean faulty = nodes.stream().anyMatch(node -> FaultView.anyStops(node.faults));
     return new StoreView(
         store.name(),
         spec(store.name()).map(StoreSpec::kind).orElse(null),
