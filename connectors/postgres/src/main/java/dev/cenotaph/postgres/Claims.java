@@ -152,6 +152,17 @@ final class Claims {
         : "(NOT %s AND EXISTS (%s))".formatted(live(link, row), of(link, row));
   }
 
+  /** That the link leads nowhere: to no subject, to no row and to no recorded key. */
+  String leadsNowhere(Link link, String row) {
+    if (!(link instanceof Link.Via via)) {
+      return "NOT " + link.present(row);
+    }
+    String key = alias();
+    return "NOT EXISTS (SELECT %s) AND NOT EXISTS (SELECT FROM cenotaph.key %s WHERE %2$s.hash = %s AND %s)"
+        .formatted(
+            joined(via, row, alias()), key, KeyedHash.of(via.key(row)), holds(via, row, key));
+  }
+
   /** That an erasure has yet to deal with the row, on account of this link. */
   String pending(Link link, String row) {
     return "(" + dead(link, row) + " AND " + actionable(link, row) + ")";

@@ -49,9 +49,8 @@ public final class Doctor {
                 }
                 if (Faults.ofTheFence(sql).isEmpty()) {
                   Schema schema = Schema.read(sql);
-                  for (String table : Unnameable.search(sql, schema)) {
-                    found.add(new Finding(false, table, Unnameable.PROBLEM));
-                  }
+                  Unnameable.search(sql, schema)
+                      .forEach((table, problem) -> found.add(new Finding(false, table, problem)));
                   found.addAll(changedRules(sql));
                   found.addAll(cycles(schema));
                 }

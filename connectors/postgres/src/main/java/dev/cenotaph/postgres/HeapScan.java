@@ -32,6 +32,9 @@ final class HeapScan implements RowScan {
         SELECT t.ctid, %s FROM ONLY %s t WHERE t.ctid >= ?::tid AND t.ctid < ?::tid AND NOT (%s) OFFSET 0) t,
       LATERAL (%s) c""";
 
+  private static final String PAGES =
+      "(SELECT * FROM ONLY %s t WHERE t.ctid >= ?::tid AND t.ctid < ?::tid OFFSET 0)";
+
   /** Other owners' dead claims are left out, because the row is not theirs to lose. */
   private static final String JOINED_CLAIMS =
       """
@@ -113,6 +116,7 @@ final class HeapScan implements RowScan {
                     link instanceof Link.Via
                         ? JOINED_CLAIMS.formatted(claims.of(link, "t"), claims.pending(link, "t"))
                         : claims.of(link, "t")));
+    Object[] places = {"(" + page + ",0)", "(" + end + ",0)"};
     sql.followIndexes();
     List<Row> rows =
         sql.list(
@@ -120,10 +124,11 @@ final class HeapScan implements RowScan {
             row ->
                 new Row(
                     row.getString(1), row.getLong(2), ByteString.copyFromUtf8(row.getString(3))),
-            "(" + page + ",0)",
-            "(" + end + ",0)");
+            places);
     if (rows.removeIf(row -> Ids.flaw(row.subject()) != null) && !root.directLinks().isEmpty()) {
-      unnameable.foundIn(root.name);
+      unnameable.foundIn(root.name, Unnameable.INVALID_ID);
+    } else if (Unnameable.hasOwnerless(sql, schema, root, PAGES.formatted(table.name()), places)) {
+      unnameable.foundIn(root.name, Unnameable.OWNERLESS);
     }
     return rows;
   }

@@ -59,9 +59,9 @@ final class Surveyor {
 
   private Survey survey(Sql sql) throws SQLException, IOException {
     Survey.Builder survey = catalog.get(sql, this::tablesAndFaults).toBuilder();
-    for (String table : unnameable.tables()) {
+    for (var table : unnameable.tables().entrySet()) {
       survey.addFaults(
-          Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table, Unnameable.PROBLEM, false));
+          Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table.getKey(), table.getValue(), false));
     }
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(
