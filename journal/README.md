@@ -22,6 +22,9 @@ describes the product as it is.
 - [What a find does to a confirmation](patrol.md)
 - [Purging: rewriting files, against destroying keys](purge.md)
 - [Erasures in bulk](bulk-erasure.md)
+- [A store that comes late is pending for every erasure](late-stores.md)
+- [Counting removed rows, and saying that there were none](row-counts.md)
+- [Kept rows, and faults that fail closed](kept-rows.md)
 
 ## The authority
 
@@ -30,9 +33,10 @@ describes the product as it is.
 - [A snapshot that takes long to send](slow-transfers.md)
 - [Recovering the authority](authority-recovery.md)
 - [Legal holds, and the record of every control](legal-holds.md)
-- [Kept rows, and faults that fail closed](kept-rows.md)
 - [Getting revocations to every node](tokens.md)
 - [Webhooks without a queue](webhooks.md)
+- [Store nodes witness the authority's history](witnesses.md)
+- [Copying holds to the audit log](audited-controls.md)
 
 ## Proof
 
@@ -43,17 +47,18 @@ describes the product as it is.
 ## Built-in stores
 
 - [The write log](write-log.md)
-- [A torn tail, or damage](torn-or-damaged.md)
 - [Replicas, backups and retention](replicas-and-retention.md)
-- [Repair, and knowing a disk](repair-and-disk-identity.md)
-- [Job ids](job-ids.md)
 - [Flow control in a store's APIs](store-api.md)
 - [The key-value and queue engines on RocksDB](key-value-and-queue.md)
 - [The append log: an index that never changes, and a bitmap that does](append-log.md)
-- [Finding a key among two million rows](keys-of-large-subjects.md)
 - [Blobs: from a file each to packs](blobs.md)
 - [Search: rows in RocksDB, words in Lucene](search-index.md)
 - [A halt that never ended](halting.md)
+- [Finding a key among two million rows](keys-of-large-subjects.md)
+- [Job ids](job-ids.md)
+- [A torn tail, or damage](torn-or-damaged.md)
+- [Repair, and knowing a disk](repair-and-disk-identity.md)
+- [Modelling the takeover of a shard with three copies](takeover-model.md)
 
 ## External stores
 
@@ -61,6 +66,10 @@ describes the product as it is.
 - [The fence inside PostgreSQL](postgres-fence.md)
 - [What the PostgreSQL fence costs, and what did not help](postgres-cost.md)
 - [Redis as a store](redis.md)
+- [Who owns a row in PostgreSQL](postgres-ownership.md)
+- [What ownership by joins costs in PostgreSQL](postgres-hops.md)
+- [What stops a PostgreSQL store from confirming](postgres-faults.md)
+- [Two agents for one store, and shutting out earlier writers](two-agents.md)
 
 ## Operators' tools
 
@@ -70,6 +79,7 @@ describes the product as it is.
 - [Metrics, logs, the API file and the audit of upkeep](operations.md)
 - [Ids in paths, and bounds, on Javalin and Jetty](http-server.md)
 - [Starting 17 JVMs on one machine](node-start-up.md)
+- [Sharing a node among its callers](sharing-a-node.md)
 
 ## Speed
 
@@ -88,12 +98,17 @@ describes the product as it is.
 ## Testing
 
 - [Simulating the protocol, and showing that the checks bite](simulation.md)
-- [Running the real write log in the simulation](log-in-the-simulation.md)
 - [The bench and its checker](bench.md)
 - [What the first fault runs found](fault-runs.md)
 - [Reading the code against its libraries](library-review.md)
 - [A folder that later releases must open](kept-folder.md)
+- [Checking PostgreSQL erasures against a model](postgres-model.md)
+- [Running the real write log in the simulation](log-in-the-simulation.md)
 - [Checking the API against the release, and one failover](api-compatibility.md)
+
+## The code's shape
+
+- [Grouping the modules, and cutting the manual](layout-and-manual.md)
 - [Giving the participant a structure](participant-structure.md)
 
 ## Measurements
