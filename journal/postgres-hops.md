@@ -48,3 +48,7 @@ The same subject now takes 4 s for its keys and first batch, 0.3 s for each of 1
 
 Locking and then deleting 16,384 rows took 45 to 56 ms, against 23 to 26 ms for deleting them. A subject of 2M rows took 22 and
 25 s. Rows that nothing can share or refer to are now deleted unlocked after a subject's first batch.
+
+That brought it to 18 s in one run, and a subject two joins away took 47 s. The first release took 9 and 10 s some minutes earlier,
+under a higher load. We have not found the rest of the difference. Each batch now also surveys the catalogue and reads the rules
+twice, which is our guess.
