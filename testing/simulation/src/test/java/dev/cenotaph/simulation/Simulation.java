@@ -8,8 +8,10 @@ import dev.cenotaph.simulation.checks.RowChecks;
 import dev.cenotaph.simulation.checks.WatchChecks;
 import dev.cenotaph.simulation.clients.Apps;
 import dev.cenotaph.simulation.clients.Operator;
+import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,6 +60,7 @@ final class Simulation {
     faults.heal();
     converge();
     if (seed % SEEDS_PER_OUTAGE == 0) {
+      awaitFirstErasure();
       new Outage(Duration.ofSeconds(20), 2000).endure(this);
       converge();
     }
@@ -65,6 +68,22 @@ final class Simulation {
 
   void converge() {
     new Convergence(this).await();
+  }
+
+  /**
+   * An authority that has restarted whole erases nobody until half of the store nodes have vouched
+   * for its disks. An outage of the only store must begin after that, or it rightly stops erasures.
+   */
+  private void awaitFirstErasure() {
+    Convergence convergence = new Convergence(this);
+    convergence.eventually(
+        Promise.CONVERGES,
+        () ->
+            Convergence.unless(
+                convergence
+                    .<List<Long>>answer(then -> operator.erase(List.of("first"), 1, then))
+                    .isPresent(),
+                "An erasure is not acknowledged though every store is up"));
   }
 
   World world() {
