@@ -180,7 +180,10 @@ public final class StoreHost extends Host {
     return !longestLease.isZero()
         && time < rewoundAt()
         && Stream.concat(abandoned.stream(), Stream.of(program))
-            .anyMatch(other -> other.incarnation() > serving.incarnation());
+            .anyMatch(
+                other ->
+                    other.incarnation() > serving.incarnation()
+                        || (other != serving && other.hasJustStarted()));
   }
 
   Authorities authorities() {
