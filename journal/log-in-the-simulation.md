@@ -66,3 +66,11 @@ replica that followed it rightly refuses the new history. In 1,500 seeds the fir
 The first two failures were the simulation's own. A check read the log through the production decoder, which syncs side files, so
 the check set off a power cut that was meant for the node. And a power cut armed on a store that was down went off while its next
 process was being built, outside any loop.
+
+Seeds 1 to 20,000 then ran once, in four stretches, each resuming after a failure. None showed a fault in the log or in replication.
+Three showed mistakes in the checks:
+
+- In seed 11600 the only store went down for a long outage a second after the whole authority had restarted. The authority rightly
+  held erasures back until a store had vouched for it. An outage now begins after a first erasure.
+- In seeds 12471 and 15606 a deposed process served on its lease, which is allowed. The check missed that it was deposed, because its
+  successor had confirmed an erasure before its status showed an incarnation.
