@@ -107,10 +107,16 @@ final class Leases {
       boolean news = reported > holder.reported;
       holder.reported = Math.max(holder.reported, reported);
       holder.forgetEnded(loop.nanos());
-      if (!holder.grants.isEmpty() && holder.grants.getLast().position >= position) {
+      long endsAt = loop.nanos() + wait(request.getLease().getLengthMs());
+      Grant last = holder.grants.peekLast();
+      // A successor may ask for a shorter lease than the one that its store still holds.
+      if (last != null && last.endsAt - endsAt > 0) {
+        endsAt = last.endsAt;
+      }
+      if (last != null && last.position >= position) {
         position = holder.grants.removeLast().position;
       }
-      holder.grants.add(new Grant(position, loop.nanos() + wait(request.getLease().getLengthMs())));
+      holder.grants.add(new Grant(position, endsAt));
       return news;
     }
   }

@@ -23,6 +23,22 @@ class SharedLeaseTest extends AuthorityFixture {
     assertThat(erasureAfterTakeoverOn("promoted replica")).isNotDone();
   }
 
+  @Test
+  void aSuccessorsShorterLeaseDoesNotEndItsPredecessors() {
+    startLeased(2);
+    loop.pass(Duration.ofSeconds(10));
+    barrier(2, "primary", 0);
+    startLeased(3);
+    barrier(3, "primary", 0, LEASE_MS / 4);
+    CompletableFuture<?> erasure = settled(authority.erase(List.of(change("a", 0)), "ann"));
+
+    loop.pass(Duration.ofMillis(LEASE_MS / 2));
+    assertThat(erasure).isNotDone();
+
+    loop.pass(Duration.ofMillis(LEASE_MS));
+    assertThat(erasure).isCompleted();
+  }
+
   private CompletableFuture<?> erasureAfterTakeoverOn(String lineage) {
     startLeased(2);
     loop.pass(Duration.ofSeconds(10));
@@ -42,12 +58,16 @@ class SharedLeaseTest extends AuthorityFixture {
   }
 
   private void barrier(long incarnation, String lineage, long position) {
+    barrier(incarnation, lineage, position, LEASE_MS);
+  }
+
+  private void barrier(long incarnation, String lineage, long position, int leaseMs) {
     BarrierRequest request =
         BarrierRequest.newBuilder()
             .setRound(1)
             .setFrom(incarnation("search-0", incarnation))
             .setPosition(position)
-            .setLease(LeaseClaim.newBuilder().setLengthMs(LEASE_MS).setLineage(lineage))
+            .setLease(LeaseClaim.newBuilder().setLengthMs(leaseMs).setLineage(lineage))
             .build();
     cluster.members.forEach(member -> member.node.barriers().answer(request));
   }
