@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Controls {
   private static final Duration CHORES = Duration.ofMillis(250);
 
+  /** Holds in force are kept in memory, at about 400 bytes each with a short reason. */
+  private static final int MAX_HOLDS = 250_000;
+
   private final Loop loop;
   private final Replica replica;
   private final Access access;
@@ -49,7 +52,7 @@ public final class Controls {
 
   /** Applies a control once, and answers when a majority has it and the audit log shows it. */
   public CompletableFuture<Outcome> change(Control.Builder control, String by) {
-    control.setOnce(UUID.randomUUID().toString());
+    control.setOnce(UUID.randomUUID().toString()).setMaxHolds(MAX_HOLDS);
     return access.acknowledge(of(control).setBy(by).build()).thenCompose(this::onceAudited);
   }
 

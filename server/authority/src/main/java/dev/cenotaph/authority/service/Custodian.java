@@ -49,7 +49,7 @@ public final class Custodian {
    */
   public CompletableFuture<Long> purge(String store, String by) {
     return access
-        .acknowledge(Change.newBuilder().setBy(by).setPurge(store).build())
+        .acknowledge(Change.newBuilder().setBy(by).setPurge(store).setCountsPurge(true).build())
         .thenApply(Outcome::getPurgeThrough);
   }
 

@@ -165,7 +165,7 @@ final class ControlLedger {
     boolean progress = kind == Control.KindCase.AUDITED || kind == Control.KindCase.DELIVERED;
     long revision = progress ? 0 : host.revise.getAsLong();
     return switch (kind) {
-      case PLACE -> holds.place(control.getPlace(), intent);
+      case PLACE -> holds.place(control.getPlace(), control.getMaxHolds(), intent);
       case LIFT -> holds.lift(control.getLift(), intent);
       case CANCEL -> holds.cancel(control.getCancel(), intent, revision);
       case CONFIRM_HOLDS -> holds.confirm(intent, control.getUnwitnessed());

@@ -137,7 +137,7 @@ public final class FenceState {
                       .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
       case REGISTER -> register(change.getRegister(), intent);
       case RETIRE -> retire(change.getRetire(), intent);
-      case PURGE -> purge(change.getPurge());
+      case PURGE -> purge(change.getPurge(), change.getCountsPurge());
       case RECHECK -> recheck(change.getRecheck());
       case RECOVERED -> {
         append(change.getRecovered().getFencesList(), intent);
@@ -245,7 +245,7 @@ public final class FenceState {
     return Outcome.newBuilder();
   }
 
-  private Outcome.Builder purge(String only) {
+  private Outcome.Builder purge(String only, boolean counted) {
     List<String> stores =
         registry
             .active()
@@ -261,7 +261,7 @@ public final class FenceState {
                 store,
                 next ->
                     next.setPurgeThrough(log.position())
-                        .setPurgeRequests(next.getPurgeRequests() + 1)));
+                        .setPurgeRequests(next.getPurgeRequests() + (counted ? 1 : 0))));
     return Outcome.newBuilder().setPurgeThrough(log.position());
   }
 

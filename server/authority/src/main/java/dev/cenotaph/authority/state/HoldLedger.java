@@ -34,8 +34,8 @@ final class HoldLedger {
       "The authority was recovered and may have lost legal holds, so it erases nobody. Check the"
           + " holds, confirm them in the console or with \"cenotaph hold confirm\", and ask again";
 
-  /** Holds in force are kept in memory, at about 400 bytes each with a short reason. */
-  private static final int MAX_ACTIVE = 250_000;
+  /** The limit on holds in force for a command that names none. */
+  private static final int DEFAULT_MAX_ACTIVE = 100_000;
 
   private static final int EXPIRIES_PER_COMMAND = 1000;
 
@@ -110,7 +110,7 @@ final class HoldLedger {
     return cancellations.getOrDefault(subject, 0L) > revision;
   }
 
-  Outcome.Builder place(Hold wanted, Intent intent) {
+  Outcome.Builder place(Hold wanted, int maxHolds, Intent intent) {
     String subject = wanted.getSubject();
     if (Generations.isTombstone(log.generation(subject))) {
       return conflict("The subject is already erased, which cannot be undone; no hold was placed");
@@ -122,10 +122,11 @@ final class HoldLedger {
         return Outcome.newBuilder().setNumber(same.getNumber());
       }
     }
-    if (others.size() == HOLDS_PER_SUBJECT || activeBySubject.size() == MAX_ACTIVE) {
+    int maxActive = maxHolds == 0 ? DEFAULT_MAX_ACTIVE : maxHolds;
+    if (others.size() == HOLDS_PER_SUBJECT || activeBySubject.size() >= maxActive) {
       return conflict(
           "There can be %d holds on a subject and %d in all; lift one first"
-              .formatted(HOLDS_PER_SUBJECT, MAX_ACTIVE));
+              .formatted(HOLDS_PER_SUBJECT, maxActive));
     }
     Hold hold =
         wanted.toBuilder()

@@ -117,6 +117,21 @@ class HoldStateTest {
     machine.restore(snapshot);
   }
 
+  @Test
+  void aHoldThatTheFirstReleaseRefusedIsRefusedInAReplay() {
+    Command.Builder full = Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(nowMs);
+    for (int i = 0; i < 100_000; i++) {
+      full.addChangesBuilder().getControlBuilder().getPlaceBuilder().setSubject("s" + i);
+    }
+    machine.apply(0, full.build().toByteString());
+
+    assertThat(apply(place("ann", "case", 0)).getConflict()).contains("100000 in all");
+
+    Change.Builder today = place("ann", "case", 0).toBuilder();
+    today.getControlBuilder().setMaxHolds(100_001);
+    assertThat(apply(today.build()).getNumber()).isEqualTo(100_001);
+  }
+
   private boolean erased(String subject) {
     return machine.read(view -> view.subject(subject).getErased()).orElseThrow();
   }

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Find;
@@ -245,6 +246,18 @@ class StandingTest {
   private Tally count(PartialCensus census, long nowMs) {
     reads = 0;
     return census.count(this::read, nowMs);
+  }
+
+  @Test
+  void purgesThatTheFirstReleaseLoggedReplayToTheDirectivesThatItSaved() {
+    erase(0, 1);
+    apply(Change.newBuilder().setPurge("kv"));
+    apply(Change.newBuilder().setPurge("kv"));
+    assertThat(read(view -> view.directives("kv-0")))
+        .contains(Directives.newBuilder().setVersion(1).setPurgeThrough(1).build());
+
+    apply(Change.newBuilder().setPurge("kv").setCountsPurge(true));
+    assertThat(read(view -> view.directives("kv-0").getPurgeRequests())).contains(1L);
   }
 
   private <T> Optional<T> read(Function<View, T> reader) {
