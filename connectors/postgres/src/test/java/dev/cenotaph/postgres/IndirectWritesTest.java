@@ -77,8 +77,8 @@ class IndirectWritesTest extends AttachedBank {
     server.sql(
         """
         CREATE FUNCTION redo() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS
-          'BEGIN UPDATE public.people SET id = id WHERE id = NEW.person; RETURN NULL; END';
-        CREATE TRIGGER redo AFTER UPDATE ON checks FOR EACH ROW EXECUTE FUNCTION redo()""");
+          'BEGIN UPDATE public.people SET id = id WHERE id = NEW.person; RETURN NEW; END';
+        CREATE TRIGGER redo BEFORE UPDATE ON checks FOR EACH ROW EXECUTE FUNCTION redo()""");
 
     assertFails("CE001", connect("postgres"), "DELETE FROM reference.clerks");
   }
