@@ -5,7 +5,6 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.calls.Worker;
-import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CleanStop;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
@@ -13,14 +12,9 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,37 +23,17 @@ import org.slf4j.LoggerFactory;
  * only when it has room. Gate loop only.
  *
  * <p>Three lanes run a {@link SweepPass} each, side by side: one for the newest erasures, one for a
- * backlog, and one for exceptions, which are the subjects that are huge or keep failing. A position
- * enters the progress only once it is verified, and a receipt only once that progress is durable.
+ * backlog, and one for {@link Exceptions}, which are the subjects that are huge or keep failing. A
+ * position enters the {@link Progress} only once it is verified, and a receipt only once that
+ * progress is durable.
  */
 public final class Saga {
   public static final int BACKLOG_BATCH = 16_384;
 
   private static final Logger LOG = LoggerFactory.getLogger(Saga.class);
   private static final int NEWEST_BATCH = 256;
-  private static final int EXCEPTION_BATCH = 64;
 
-  /** With this many exceptions the engine itself is failing, and new work waits. */
-  private static final int MAX_EXCEPTIONS = 100_000;
-
-  /**
-   * After this many failures, which take three seconds, an erasure counts as stuck and no longer
-   * keeps the node in quarantine.
-   */
-  private static final int STUCK_AFTER_FAILURES = 6;
-
-  private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
-  private static final int MAX_DOUBLINGS = 8;
   private static final Duration WHILE_STOPPING = Duration.ofMillis(5);
-
-  /** How long positions that needed no sweep on this node may wait to share another receipt. */
-  private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
-
-  /**
-   * In a store with many shards that wait grows by this much a shard, which limits the store to 5
-   * such receipts a second.
-   */
-  private static final long RIDE_ALONG_NANOS_PER_SHARD = Duration.ofMillis(200).toNanos();
 
   /**
    * Taking up new fences costs a sync of the fence log, so those for other shards' subjects are
@@ -86,38 +60,14 @@ public final class Saga {
   private final Lane newest;
   private final Lane backlog;
   private final Lane exceptional;
-  private final Queue<Sweep> exceptions =
-      new PriorityQueue<>(
-          Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
-              .thenComparingLong(sweep -> sweep.position));
-
-  /** The verified positions, which the engine saves with its rows. */
-  private Positions progress = Positions.NONE;
-
-  /** Positions that are verified, but not yet saved or reported. */
-  private Positions unsaved = Positions.NONE;
+  private final Progress progress;
+  private final Quarantine quarantine;
+  private final Exceptions exceptions;
 
   /** Positions that are confirmed or in hand. Everything else in the fence log is still to do. */
   private Positions taken = Positions.NONE;
 
-  /** Positions that must be swept before the node may serve. */
-  private Positions quarantine = Positions.NONE;
-
-  /** Lapsed positions, which may not be confirmed until {@link #redo}. */
-  private Positions held = Positions.NONE;
-
-  /**
-   * Positions whose confirmation was withdrawn because of a store fault. A pass that was under way
-   * at the time may not confirm them.
-   */
-  private Positions distrusted = Positions.NONE;
-
-  /** The time of the store's latest repair for which every confirmation has been withdrawn. */
-  private long repairedAtMs;
-
-  private int uncommittedWithdrawals;
   private boolean halted;
-  private long savedAt;
   private long takenAt;
   private boolean beganEmpty;
 
@@ -141,6 +91,14 @@ public final class Saga {
     this.changed = changed;
     loop = tools.engineWorker().home();
     inspections = new Inspections(tools, fences, receipts);
+    progress = new Progress(tools, receipts, identity.store().shards());
+    quarantine = new Quarantine(identity.store().kind());
+    exceptions =
+        new Exceptions(
+            loop,
+            receipts,
+            quarantine,
+            stuck -> quarantine.excuse(halted ? Positions.NONE : stuck));
     newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
     backlog = new Lane(new Worker(loops.apply("verify-backlog"), loop));
     exceptional = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
@@ -150,17 +108,15 @@ public final class Saga {
   public void resume(Positions own, StartReply record) {
     Positions confirmed = Positions.from(record.getConfirmed());
     tools.counts().resume(record);
-    progress = own;
-    repairedAtMs = RepairMark.in(own);
+    progress.resume(own);
     taken = own.intersect(confirmed);
     Positions unfinished = Positions.from(record.getCustody().getRestoring().getRewound());
-    quarantine = owed(record).plus(unfinished).minus(own);
+    quarantine.add(Quarantine.owed(record).plus(unfinished).minus(own));
     ownThrough = fences.position();
     takenAt = loop.nanos();
-    savedAt = loop.nanos();
     if (quarantined()) {
       LOG.warn(
-          "This node's data predates {} fences; it sweeps before it serves", quarantine.size());
+          "This node's data predates {} fences; it sweeps before it serves", quarantine().size());
     }
   }
 
@@ -172,15 +128,10 @@ public final class Saga {
   /** Verifies again what a recovered authority has forgotten, as a restart would. */
   public void rejoin(StartReply record, Incarnation self) {
     Positions confirmed = Positions.from(record.getConfirmed());
-    taken = taken.minus(progress.minus(confirmed));
-    quarantine = quarantine.plus(owed(record).minus(progress));
+    taken = taken.minus(progress.positions().minus(confirmed));
+    quarantine.add(Quarantine.owed(record).minus(progress.positions()));
     receipts.speakAs(self, confirmed);
     inspections.rejoin();
-  }
-
-  /** What the node's data must have been swept of before it serves. */
-  private static Positions owed(StartReply record) {
-    return Positions.from(record.getConfirmed()).plus(Positions.range(1, record.getRegisteredAt()));
   }
 
   /**
@@ -189,15 +140,15 @@ public final class Saga {
    */
   public void hold(Positions positions) {
     loop.checkOnLoop();
-    held = held.plus(positions);
-    quarantine = quarantine.plus(positions.minus(progress));
-    taken = taken.plus(positions.minus(quarantine));
+    progress.hold(positions);
+    quarantine.add(positions.minus(progress.positions()));
+    taken = taken.plus(positions.minus(quarantine()));
   }
 
   /** Sweeps, verifies and confirms again erasures whose confirmation was withdrawn. */
   public void redo(Positions positions) {
     loop.checkOnLoop();
-    held = held.minus(positions);
+    progress.release(positions);
     taken = taken.minus(positions);
     ownThrough = fences.position();
   }
@@ -214,28 +165,7 @@ public final class Saga {
    */
   public Runnable distrust(Positions positions) {
     loop.checkOnLoop();
-    if (positions.isEmpty()) {
-      return () -> {};
-    }
-    distrusted = distrusted.plus(positions);
-    uncommittedWithdrawals++;
-    receipts.withdraw(positions);
-    forgetDistrusted();
-    return () -> uncommittedWithdrawals--;
-  }
-
-  private void forgetDistrusted() {
-    // Lapsed erasures stay in the progress, because the node would otherwise go into quarantine for
-    // them.
-    progress = progress.minus(distrusted.minus(held));
-    unsaved = unsaved.minus(distrusted);
-    Positions left = progress;
-    tools
-        .commitWorker()
-        .run(
-            () -> tools.engine().commit(left),
-            () -> {},
-            error -> LOG.warn("Cannot save the withdrawal: {}", error.toString()));
+    return positions.isEmpty() ? () -> {} : progress.distrust(positions);
   }
 
   /**
@@ -243,19 +173,18 @@ public final class Saga {
    * must still wait.
    */
   private boolean retake() {
-    if ((!distrusted.isEmpty() || RepairMark.in(progress) < repairedAtMs)
-        && uncommittedWithdrawals == 0
+    if (!progress.trusted()
+        && !progress.withdrawing()
+        && !exceptions.withdrawing()
         && !newest.busy
         && !backlog.busy
         && !exceptional.busy) {
-      progress = RepairMark.with(progress, repairedAtMs);
-      forgetDistrusted();
-      Positions inHand = Sweep.positionsOf(List.copyOf(exceptions)).plus(held.minus(quarantine));
+      Positions distrusted = progress.trustAgain();
+      Positions inHand = exceptions.positions().plus(progress.held().minus(quarantine()));
       taken = taken.minus(distrusted.minus(inHand));
       ownThrough = fences.position();
-      distrusted = Positions.NONE;
     }
-    return distrusted.isEmpty() && RepairMark.in(progress) == repairedAtMs;
+    return progress.trusted();
   }
 
   /**
@@ -264,27 +193,21 @@ public final class Saga {
    * which can be reseeded instead.
    */
   public void excuse(Positions positions) {
-    quarantine = quarantine.minus(excusable().intersect(positions));
-  }
-
-  private Positions excusable() {
-    return identity.store().kind() == StoreKind.EXTERNAL ? quarantine : Positions.NONE;
+    quarantine.excuse(positions);
   }
 
   /** Says whether a repair is new to this data. If so, the caller must distrust everything. */
   public boolean noteRepair(long atMs) {
-    boolean fresh = atMs > repairedAtMs;
-    repairedAtMs = Math.max(repairedAtMs, atMs);
-    return fresh;
+    return progress.noteRepair(atMs);
   }
 
   public Positions quarantine() {
-    return quarantine;
+    return quarantine.positions();
   }
 
   /** Every position that is confirmed, or that a pass under way could confirm. */
   public Positions everTaken() {
-    return taken.plus(RepairMark.without(progress)).plus(receipts.confirmed());
+    return taken.plus(RepairMark.without(progress.positions())).plus(receipts.confirmed());
   }
 
   public Inspections inspections() {
@@ -299,12 +222,12 @@ public final class Saga {
   }
 
   public boolean quarantined() {
-    return !quarantine.isEmpty();
+    return !quarantine().isEmpty();
   }
 
   /** Fence log entries that this node has yet to deal with. */
   public long backlog() {
-    return Positions.range(1, fences.position()).minus(progress).size();
+    return Positions.range(1, fences.position()).minus(progress.positions()).size();
   }
 
   public int exceptions() {
@@ -315,7 +238,7 @@ public final class Saga {
   public void advance(Directives directives) {
     loop.checkOnLoop();
     if (tools.budget().obey(directives, quarantined())) {
-      hurry();
+      exceptions.hurry();
     }
     inspections.obey(directives);
     receipts.flushProgress();
@@ -328,8 +251,7 @@ public final class Saga {
       takeWhatNoRowPredates();
     }
     boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
-    if (taken.watermark() < (takeAll ? fences.position() : ownThrough)
-        && exceptions.size() < MAX_EXCEPTIONS) {
+    if (taken.watermark() < (takeAll ? fences.position() : ownThrough) && !exceptions.full()) {
       if (!newest.busy && !todo().isEmpty()) {
         take(newest, todo().highest(NEWEST_BATCH));
       }
@@ -337,14 +259,10 @@ public final class Saga {
         take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
       }
     }
-    if (!exceptional.busy && isDue(exceptions.peek())) {
-      List<Sweep> due = new ArrayList<>();
-      while (due.size() < EXCEPTION_BATCH && isDue(exceptions.peek())) {
-        due.add(exceptions.remove());
-      }
-      run(exceptional, due, Positions.NONE);
+    if (!exceptional.busy && exceptions.anyDue()) {
+      run(exceptional, exceptions.takeDue(), Positions.NONE);
     }
-    if (!unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos()) {
+    if (progress.ridersDue()) {
       save(List.of(), Inspections.Result.NONE, () -> {});
     }
   }
@@ -367,28 +285,13 @@ public final class Saga {
         then);
   }
 
-  private long rideAlongNanos() {
-    return Math.max(RIDE_ALONG_NANOS, identity.store().shards() * RIDE_ALONG_NANOS_PER_SHARD);
-  }
-
   /**
    * The positions that no lane has taken yet. While sweeps are paused, only those that the
    * quarantine waits for.
    */
   private Positions todo() {
     Positions todo = Positions.range(1, fences.position()).minus(taken);
-    return tools.budget().paused() ? todo.intersect(quarantine) : todo;
-  }
-
-  private void hurry() {
-    List<Sweep> waiting = new ArrayList<>(exceptions);
-    exceptions.clear();
-    waiting.forEach(sweep -> sweep.dueAt = loop.nanos());
-    exceptions.addAll(waiting);
-  }
-
-  private boolean isDue(@Nullable Sweep sweep) {
-    return sweep != null && sweep.dueAt - loop.nanos() <= 0;
+    return tools.budget().paused() ? todo.intersect(quarantine()) : todo;
   }
 
   /**
@@ -398,7 +301,7 @@ public final class Saga {
   private void takeWhatNoRowPredates() {
     long through = Math.min(fences.position(), tools.drain().leastPosition());
     take(backlog, todo().intersect(Positions.range(1, through)), Positions.NONE);
-    savedAt = loop.nanos() - rideAlongNanos();
+    progress.hurryRiders();
   }
 
   private void take(Lane lane, Positions positions) {
@@ -440,22 +343,22 @@ public final class Saga {
         };
     Consumer<Inspections.Result> settle =
         found -> {
-          progress = progress.plus(nothingToDo);
-          unsaved = unsaved.plus(nothingToDo);
-          quarantine = quarantine.minus(nothingToDo);
+          progress.addRiders(nothingToDo);
+          quarantine.release(nothingToDo);
           settle(sweeps, found, idle);
         };
     if (sweeps.isEmpty()) {
       settle.accept(Inspections.Result.NONE);
     } else {
-      Runnable inspect = () -> inspections.inspect(sweeps, lane.worker, progress, settle);
-      new SweepPass(tools, receipts, lane.worker, sweeps, () -> progress, inspect).start();
+      Runnable inspect =
+          () -> inspections.inspect(sweeps, lane.worker, progress.positions(), settle);
+      new SweepPass(tools, receipts, lane.worker, sweeps, progress::positions, inspect).start();
     }
   }
 
   private void settle(List<Sweep> sweeps, Inspections.Result found, Runnable then) {
     loop.checkOnLoop();
-    retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
+    exceptions.retryLater(sweeps.stream().filter(sweep -> !sweep.verifiable()).toList());
     List<Sweep> verified = sweeps.stream().filter(Sweep::verifiable).toList();
     if (verified.isEmpty()) {
       found.report(then);
@@ -466,84 +369,21 @@ public final class Saga {
 
   private void save(List<Sweep> verified, Inspections.Result found, Runnable then) {
     Positions swept = Sweep.positionsOf(verified);
-    Positions riders = unsaved;
-    unsaved = Positions.NONE;
-    savedAt = loop.nanos();
-    progress = progress.plus(swept);
-    Positions saving = progress;
-    tools
-        .commitWorker()
-        .run(
-            () -> tools.engine().commit(saving),
-            () -> {
-              receipts.verified(swept.plus(riders).minus(held).minus(distrusted));
-              found.report(
-                  () -> {
-                    // The quarantine ends only after the report, since the restore may have brought
-                    // back kept rows that the authority must hear of.
-                    quarantine = quarantine.minus(swept);
-                    receipts.flush();
-                    then.run();
-                  });
-            },
-            error -> {
-              unsaved = unsaved.plus(riders);
-              verified.forEach(sweep -> sweep.error = "Progress could not be saved: " + error);
-              retryLater(verified);
-              then.run();
-            });
-  }
-
-  /** A huge subject goes to the back of the line, and a failing one backs off as well. */
-  private void retryLater(List<Sweep> sweeps) {
-    Sweep worthLogging = null;
-    List<Sweep> stuck = new ArrayList<>();
-    for (Sweep sweep : sweeps) {
-      sweep.dueAt = loop.nanos();
-      if (sweep.error != null) {
-        Duration backoff =
-            FIRST_BACKOFF.multipliedBy(1L << Math.min(sweep.failures, MAX_DOUBLINGS));
-        sweep.dueAt += backoff.toNanos();
-        receipts.failed(sweep.position, sweep.error, loop.epochMillis() + backoff.toMillis());
-        worthLogging = Integer.bitCount(++sweep.failures) == 1 ? sweep : worthLogging;
-      }
-      (isStuck(sweep) ? stuck : exceptions).add(sweep);
-    }
-    if (!stuck.isEmpty()) {
-      withdraw(stuck);
-    }
-    if (worthLogging != null) {
-      LOG.warn(
-          "Erasure {} has failed {} times: {}",
-          worthLogging.position,
-          worthLogging.failures,
-          worthLogging.error);
-    }
-    if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
-      receipts.flush();
-    }
-  }
-
-  private boolean isStuck(Sweep sweep) {
-    return sweep.error != null
-        && sweep.failures >= STUCK_AFTER_FAILURES
-        && (excusable().contains(sweep.position) || receipts.confirmed().contains(sweep.position));
-  }
-
-  /**
-   * Withdraws the confirmations of stuck erasures, which become partial again. The fence still
-   * hides their rows. They are not retried until the withdrawal is committed, or a new confirmation
-   * could overtake it.
-   */
-  private void withdraw(List<Sweep> stuck) {
-    Positions positions = Sweep.positionsOf(stuck);
-    uncommittedWithdrawals++;
-    receipts.observe(
-        Observation.newBuilder().setStuck(positions.toMessage()),
-        () -> {
-          uncommittedWithdrawals--;
-          excuse(halted ? Positions.NONE : positions);
-          exceptions.addAll(stuck);
+    progress.save(
+        swept,
+        () ->
+            found.report(
+                () -> {
+                  // The quarantine ends only after the report, since the restore may have brought
+                  // back kept rows that the authority must hear of.
+                  quarantine.release(swept);
+                  receipts.flush();
+                  then.run();
+                }),
+        error -> {
+          verified.forEach(sweep -> sweep.error = "Progress could not be saved: " + error);
+          exceptions.retryLater(verified);
+          then.run();
         });
   }
 }

@@ -1,0 +1,166 @@
+package dev.cenotaph.participant.saga;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What this node has verified. It saves that with the store's rows, and only then confirms it,
+ * leaving out what is held or distrusted. Gate loop only.
+ */
+final class Progress {
+  private static final Logger LOG = LoggerFactory.getLogger(Progress.class);
+
+  /** How long positions that needed no sweep on this node may wait to share another receipt. */
+  private static final long RIDE_ALONG_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * In a store with many shards that wait grows by this much a shard, which limits the store to 5
+   * such receipts a second.
+   */
+  private static final long RIDE_ALONG_NANOS_PER_SHARD = Duration.ofMillis(200).toNanos();
+
+  private final Loop loop;
+  private final SweepPass.Tools tools;
+  private final Receipts receipts;
+  private final long rideAlongNanos;
+
+  /** The verified positions, which the engine saves with its rows. */
+  private Positions verified = Positions.NONE;
+
+  /** Positions that are verified, but not yet saved or reported. */
+  private Positions unsaved = Positions.NONE;
+
+  /** Lapsed positions, which may not be confirmed until {@link #release}. */
+  private Positions held = Positions.NONE;
+
+  /**
+   * Positions whose confirmation was withdrawn because of a store fault. A pass that was under way
+   * at the time may not confirm them.
+   */
+  private Positions distrusted = Positions.NONE;
+
+  /** The time of the store's latest repair for which every confirmation has been withdrawn. */
+  private long repairedAtMs;
+
+  private int uncommittedWithdrawals;
+  private long savedAt;
+
+  Progress(SweepPass.Tools tools, Receipts receipts, int shards) {
+    this.tools = tools;
+    this.receipts = receipts;
+    loop = tools.engineWorker().home();
+    rideAlongNanos = Math.max(RIDE_ALONG_NANOS, shards * RIDE_ALONG_NANOS_PER_SHARD);
+  }
+
+  /** Begins from the progress that came with the data. */
+  void resume(Positions own) {
+    verified = own;
+    repairedAtMs = RepairMark.in(own);
+    savedAt = loop.nanos();
+  }
+
+  Positions positions() {
+    return verified;
+  }
+
+  Positions held() {
+    return held;
+  }
+
+  void hold(Positions positions) {
+    held = held.plus(positions);
+  }
+
+  void release(Positions positions) {
+    held = held.minus(positions);
+  }
+
+  /** Adds positions that needed no sweep. They wait to be saved with some that did. */
+  void addRiders(Positions positions) {
+    verified = verified.plus(positions);
+    unsaved = unsaved.plus(positions);
+  }
+
+  /** Whether such positions have waited long enough to be saved alone. */
+  boolean ridersDue() {
+    return !unsaved.isEmpty() && loop.nanos() - savedAt >= rideAlongNanos;
+  }
+
+  void hurryRiders() {
+    savedAt = loop.nanos() - rideAlongNanos;
+  }
+
+  /** Saves these positions and the riders, and then adds them to the next receipt. */
+  void save(Positions swept, Runnable then, Consumer<Exception> failed) {
+    Positions riders = unsaved;
+    unsaved = Positions.NONE;
+    savedAt = loop.nanos();
+    verified = verified.plus(swept);
+    Positions saving = verified;
+    tools
+        .commitWorker()
+        .run(
+            () -> tools.engine().commit(saving),
+            () -> {
+              receipts.verified(swept.plus(riders).minus(held).minus(distrusted));
+              then.run();
+            },
+            error -> {
+              unsaved = unsaved.plus(riders);
+              failed.accept(error);
+            });
+  }
+
+  /** Run the result once the authority has committed the withdrawal. */
+  Runnable distrust(Positions positions) {
+    distrusted = distrusted.plus(positions);
+    uncommittedWithdrawals++;
+    receipts.withdraw(positions);
+    forgetDistrusted();
+    return () -> uncommittedWithdrawals--;
+  }
+
+  /** Says whether the repair is new to this data. */
+  boolean noteRepair(long atMs) {
+    boolean fresh = atMs > repairedAtMs;
+    repairedAtMs = Math.max(repairedAtMs, atMs);
+    return fresh;
+  }
+
+  /** Whether nothing is distrusted, and the latest repair is marked. */
+  boolean trusted() {
+    return distrusted.isEmpty() && RepairMark.in(verified) == repairedAtMs;
+  }
+
+  /** Whether the authority has yet to commit the withdrawal of something distrusted. */
+  boolean withdrawing() {
+    return uncommittedWithdrawals > 0;
+  }
+
+  /** Marks the repair, and gives what was distrusted. No pass may be under way. */
+  Positions trustAgain() {
+    verified = RepairMark.with(verified, repairedAtMs);
+    forgetDistrusted();
+    Positions forgotten = distrusted;
+    distrusted = Positions.NONE;
+    return forgotten;
+  }
+
+  private void forgetDistrusted() {
+    // Lapsed erasures stay in the progress, because the node would otherwise go into quarantine for
+    // them.
+    verified = verified.minus(distrusted.minus(held));
+    unsaved = unsaved.minus(distrusted);
+    Positions left = verified;
+    tools
+        .commitWorker()
+        .run(
+            () -> tools.engine().commit(left),
+            () -> {},
+            error -> LOG.warn("Cannot save the withdrawal: {}", error.toString()));
+  }
+}
