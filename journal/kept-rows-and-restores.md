@@ -12,8 +12,18 @@ backup without the rows is restored, and confirms zero. Restoring the newer one 
 | Compare a digest | The same read, and an ordinary crash between a reminder and its receipt would have everything swept again. Not built. |
 | **Report kept rows before saving the progress, and again with the confirmation** | Chosen. A pass that keeps rows pays one more commit. |
 
-One case is open: a recovery of the authority that loses the record, with an older and then a newer backup restored. Those rows are
-hidden, and go when they are due, but the erasure shows as complete meanwhile.
+**Rows that the authority has forgotten.** A recovery loses the record, a backup without the rows confirms zero, and then a backup
+with them is restored. `LostRecordTest` showed the erasure as complete.
+
+| Option | Verdict |
+|---|---|
+| Confirm only after a fresh inspection | Already so after a recovery. The confirmation was true when it was made; the later restore is what went unnoticed. |
+| After a recovery, sweep every reminder at each start | Each takeover would then wait for millions of sweeps, for good. Not built. |
+| Treat a recovery as a repair | What a recovery puts in doubt stays in the progress, so the mark would come before the new report. Not built. |
+| **Mark the progress with the era, once all that was in doubt is confirmed again** | Chosen. Data with another mark has the erasures of its reminders swept before it serves, except those still in doubt. |
+
+The price is a longer quarantine when such a backup is restored, or when the node restarts partway through confirming again. It was
+not measured with millions of reminders.
 
 **Rows that the store no longer has.** That change moved the simulation's timing, and seed 53 of `RetentionSimulationTest` then left an
 erasure partial for good: the authority waited for a row that the restored store did not have. The authority now indexes kept rows by

@@ -38,7 +38,7 @@ told only until it has confirmed, and again if a restore makes it ask, so its di
 Thirteen scripted stories passed at once. `RetentionSimulationTest` then broke the code twice within 60 seeds.
 
 - Seed 59 showed a kept row under a complete erasure. Reasoning gave two ways to get there, each now a test. A backup from between
-  a repair and the node's withdrawal looked current, so the progress now carries a `RepairMark`. And a restore that lost a kept row
+  a repair and the node's withdrawal looked current, so the progress now carries a `ProgressMark`. And a restore that lost a kept row
   ended its retention early, so that restoring the newer backup went unnoticed; the authority now remembers those erasures.
 - Seed 5: the quarantine ended when the progress was saved, a moment before the authority heard that kept rows were back.
 

@@ -138,15 +138,14 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   private void incarnate(StartRequest request) {
+    Positions own = Positions.from(request.getProgress());
     parts.calls.call(
         member -> env.link().start(member, request),
         reply -> {
           switch (reply.getStanding()) {
             case CURRENT ->
                 new Reminders(parts.tools)
-                    .rewound(
-                        reply.getCustody(),
-                        back -> survey(Positions.from(request.getProgress()).minus(back), reply));
+                    .rewound(own, reply, back -> survey(own.minus(back), reply));
             case SUPERSEDED ->
                 parts.ownership.ifStillHeld(
                     () ->

@@ -2,6 +2,7 @@ package dev.cenotaph.participant.saga;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -49,6 +50,11 @@ final class Progress {
   private int uncommittedWithdrawals;
   private long savedAt;
 
+  /** The era that is still to be marked, or 0, and what must be confirmed in it before then. */
+  private long unmarkedEra;
+
+  private Positions doubted = Positions.NONE;
+
   Progress(SweepPass.Tools tools, Receipts receipts, int shards) {
     this.tools = tools;
     this.receipts = receipts;
@@ -59,8 +65,26 @@ final class Progress {
   /** Begins from the progress that came with the data. */
   void resume(Positions own) {
     verified = own;
-    repairedAtMs = RepairMark.in(own);
+    repairedAtMs = ProgressMark.REPAIR.in(own);
     savedAt = loop.nanos();
+  }
+
+  /** Takes in the authority's era. Only a store that can keep rows needs its mark. */
+  void noteEra(StartReply record) {
+    unmarkedEra = ProgressMark.ERA.in(verified) == record.getEra() ? 0 : record.getEra();
+    doubted = Positions.from(record.getCustody().getDoubted());
+  }
+
+  /**
+   * Marks the era once all that its recovery put in doubt is confirmed again. Each confirmation
+   * brings the erasure's kept rows, which the recovery may have lost.
+   */
+  void markEra() {
+    if (unmarkedEra != 0 && receipts.confirmed().containsAll(doubted)) {
+      verified = ProgressMark.ERA.with(verified, unmarkedEra);
+      unmarkedEra = 0;
+      saveAlone("the era");
+    }
   }
 
   Positions positions() {
@@ -133,7 +157,7 @@ final class Progress {
 
   /** Whether nothing is distrusted, and the latest repair is marked. */
   boolean trusted() {
-    return distrusted.isEmpty() && RepairMark.in(verified) == repairedAtMs;
+    return distrusted.isEmpty() && ProgressMark.REPAIR.in(verified) == repairedAtMs;
   }
 
   /** Whether the authority has yet to commit the withdrawal of something distrusted. */
@@ -143,7 +167,7 @@ final class Progress {
 
   /** Marks the repair, and gives what was distrusted. No pass may be under way. */
   Positions trustAgain() {
-    verified = RepairMark.with(verified, repairedAtMs);
+    verified = ProgressMark.REPAIR.with(verified, repairedAtMs);
     forgetDistrusted();
     Positions forgotten = distrusted;
     distrusted = Positions.NONE;
@@ -155,12 +179,16 @@ final class Progress {
     // them.
     verified = verified.minus(distrusted.minus(held));
     unsaved = unsaved.minus(distrusted);
+    saveAlone("the withdrawal");
+  }
+
+  private void saveAlone(String what) {
     Positions left = verified;
     tools
         .commitWorker()
         .run(
             () -> tools.engine().commit(left),
             () -> {},
-            error -> LOG.warn("Cannot save the withdrawal: {}", error.toString()));
+            error -> LOG.warn("Cannot save {}: {}", what, error.toString()));
   }
 }

@@ -6,6 +6,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.StartReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -117,16 +118,29 @@ public final class Reminders {
    * record the removal of kept rows. Such erasures are instead recognised by a reminder that is due
    * no later than the last retention that the authority knows to have ended.
    */
-  public void rewound(NodeCustody record, Consumer<Positions> then) {
+  public void rewound(Positions progress, StartReply record, Consumer<Positions> then) {
     RetainingEngine store = engine;
     if (store == null) {
       then.accept(Positions.NONE);
       return;
     }
     worker.call(
-        () -> rewound(store, record),
+        () -> rewound(store, record.getCustody()).plus(unheardOf(store, progress, record)),
         then,
-        error -> worker.home().schedule(AFTER_FAILURE, () -> rewound(record, then)));
+        error -> worker.home().schedule(AFTER_FAILURE, () -> rewound(progress, record, then)));
+  }
+
+  /**
+   * Data from before a recovery of the authority may keep rows of which the record was lost. What
+   * is still in doubt is left out, since it is partial and will be inspected anyway.
+   */
+  private static Positions unheardOf(RetainingEngine store, Positions progress, StartReply record)
+      throws IOException {
+    if (ProgressMark.ERA.in(progress) == record.getEra()) {
+      return Positions.NONE;
+    }
+    Positions doubted = Positions.from(record.getCustody().getDoubted());
+    return store.due(Long.MAX_VALUE, Integer.MAX_VALUE).minus(doubted);
   }
 
   private static Positions rewound(RetainingEngine store, NodeCustody record) throws IOException {

@@ -109,6 +109,7 @@ public final class Saga {
     Positions confirmed = Positions.from(record.getConfirmed());
     tools.counts().resume(record);
     progress.resume(own);
+    noteEra(record);
     taken = own.intersect(confirmed);
     Positions unfinished = Positions.from(record.getCustody().getRestoring().getRewound());
     quarantine.add(Quarantine.owed(record).plus(unfinished).minus(own));
@@ -132,6 +133,13 @@ public final class Saga {
     quarantine.add(Quarantine.owed(record).minus(progress.positions()));
     receipts.speakAs(self, confirmed);
     inspections.rejoin();
+    noteEra(record);
+  }
+
+  private void noteEra(StartReply record) {
+    if (inspections.reminders().supported()) {
+      progress.noteEra(record);
+    }
   }
 
   /**
@@ -207,7 +215,7 @@ public final class Saga {
 
   /** Every position that is confirmed, or that a pass under way could confirm. */
   public Positions everTaken() {
-    return taken.plus(RepairMark.without(progress.positions())).plus(receipts.confirmed());
+    return taken.plus(ProgressMark.withoutAny(progress.positions())).plus(receipts.confirmed());
   }
 
   public Inspections inspections() {
@@ -242,6 +250,7 @@ public final class Saga {
     }
     inspections.obey(directives);
     receipts.flushProgress();
+    progress.markEra();
     boolean waits = tools.budget().paused() || tools.counts().awaitsOpening();
     if (halted || !retake() || receipts.congested() || (waits && !quarantined())) {
       return;

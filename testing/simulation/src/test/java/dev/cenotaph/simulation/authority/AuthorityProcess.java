@@ -12,6 +12,9 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -94,6 +97,18 @@ public final class AuthorityProcess implements Endpoint {
 
   public AuditLog audit() {
     return audit;
+  }
+
+  /** Begins a new era, as the last step of a recovery does. */
+  public CompletableFuture<ByteString> recover(long revision) {
+    Change.Builder change =
+        Change.newBuilder().setRecover(Recover.newBuilder().setRevision(revision));
+    return fenceGroup.submit(
+        Command.newBuilder()
+            .setFormat(FenceState.FORMAT)
+            .addChanges(change)
+            .build()
+            .toByteString());
   }
 
   public boolean leads() {

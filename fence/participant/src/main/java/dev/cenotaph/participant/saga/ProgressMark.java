@@ -1,0 +1,41 @@
+package dev.cenotaph.participant.saga;
+
+import dev.cenotaph.core.Positions;
+
+/**
+ * A number that is recorded in a node's progress, as a position that no fence log can reach. Every
+ * store saves its progress with its rows, so a restored backup is recognised by its older mark.
+ */
+enum ProgressMark {
+  /** The latest era in which the authority has heard of every row that this data keeps. */
+  ERA(1L << 61),
+
+  /** The time of the store's latest repair for which the node has withdrawn all confirmations. */
+  REPAIR(1L << 62);
+
+  private static final long SPAN = 1L << 61;
+
+  private final long base;
+
+  ProgressMark(long base) {
+    this.base = base;
+  }
+
+  /** The positions of the fence log alone. */
+  static Positions withoutAny(Positions progress) {
+    return progress.minus(ERA.range()).minus(REPAIR.range());
+  }
+
+  /** The number, or 0 if there is no mark. */
+  long in(Positions progress) {
+    return Math.max(0, progress.intersect(range()).last() - base);
+  }
+
+  Positions with(Positions progress, long number) {
+    return number == 0 ? progress : progress.minus(range()).plus(Positions.of(base + number));
+  }
+
+  private Positions range() {
+    return Positions.range(base + 1, base + SPAN);
+  }
+}
