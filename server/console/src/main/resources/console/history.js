@@ -40,7 +40,11 @@ export function timeline(erasure, trail) {
     .map(([at, text]) => h("li", null, text, moment(at)));
   const waiting =
     erasure.state === "partial" &&
-    h("li", { class: "open" }, `Still waiting for ${some(erasure.pending_stores) || "kept rows to fall due"}`);
+    h(
+      "li",
+      { class: "open" },
+      `Still waiting for ${some(erasure.pending_stores) || "kept rows to fall due"}`,
+    );
   return card(
     "Timeline",
     h("ol", { class: "timeline" }, steps, waiting),
