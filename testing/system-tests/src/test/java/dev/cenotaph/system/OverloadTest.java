@@ -2,6 +2,7 @@ package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.path;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +57,7 @@ class OverloadTest {
   private static final List<String> LITTLE_MEMORY =
       List.of("-Xmx256m", "-Xms256m", "-Xmn48m", "-XX:MaxDirectMemorySize=256m");
   private static final String AUTHORITY = "authority-0";
+  private static final Duration FILL_PATIENCE = Duration.ofMinutes(3);
 
   private final AtomicInteger rounds = new AtomicInteger();
   private TestCluster cluster;
@@ -268,13 +270,17 @@ class OverloadTest {
     String subject = store.name().equals("jobs") ? "queued" : "big";
     List<Write> left =
         IntStream.range(0, rows).mapToObj(i -> Write.put(subject, 1, "k" + i, value)).toList();
+    long giveUpAt = System.nanoTime() + FILL_PATIENCE.toNanos();
     while (!left.isEmpty()) {
+      assertThat(giveUpAt - System.nanoTime())
+          .withFailMessage("%s still turns away %d writes", store.name(), left.size())
+          .isPositive();
       var sent = new IdentityHashMap<Write, CompletableFuture<Outcome>>();
       for (Write write : left) {
         sent.put(write, store.write(write));
       }
       assertThat(sent.values())
-          .map(CompletableFuture::join)
+          .map(outcome -> outcome.get(giveUpAt - System.nanoTime(), NANOSECONDS))
           .hasOnlyElementsOfTypes(Outcome.Accepted.class, Outcome.Overloaded.class);
       left = left.stream().filter(write -> sent.get(write).join().retryable()).toList();
     }
