@@ -60,7 +60,9 @@ final class Simulation {
     faults.heal();
     converge();
     if (seed % SEEDS_PER_OUTAGE == 0) {
-      awaitFirstErasure();
+      if (cluster.stores().stream().filter(node -> !history.retiring(node.store())).count() == 1) {
+        awaitFirstErasure();
+      }
       new Outage(Duration.ofSeconds(20), 2000).endure(this);
       converge();
     }
