@@ -67,10 +67,14 @@ The first two failures were the simulation's own. A check read the log through t
 the check set off a power cut that was meant for the node. And a power cut armed on a store that was down went off while its next
 process was being built, outside any loop.
 
-Seeds 1 to 20,000 then ran once, in four stretches, each resuming after a failure. None showed a fault in the log or in replication.
-Three showed mistakes in the checks:
+Seeds 1 to 20,000 then ran once, in four stretches, each resuming after a failure. Three failed, and all three were at first taken for
+mistakes in the checks. That was true of only one.
 
 - In seed 11600 the only store went down for a long outage a second after the whole authority had restarted. The authority rightly
-  held erasures back until a store had vouched for it. An outage now begins after a first erasure.
+  held erasures back until a store had vouched for it. An outage of the only store node now begins after a first erasure. With more
+  nodes it begins at once, since the others must be enough.
 - In seeds 12471 and 15606 a deposed process served on its lease, which is allowed. The check missed that it was deposed, because its
-  successor had confirmed an erasure before its status showed an incarnation.
+  successor had confirmed an erasure before its status showed an incarnation. The check was widened, which hid a real fault: the
+  status was up to 50 ms late, and `LogWitness` reads the incarnation from it as soon as the authority's record arrives. For a log from
+  before the marks it could read 0, and so let an old, empty copy of that log serve. No seed has such a log, and the store's own tests
+  script the incarnation. The node now publishes its status before the record, and the check is as it was.

@@ -237,6 +237,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     parts.divergence.judge(parts.fences.position(), record.getHead());
     parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     parts.barrier.begin(self);
+    // Whoever is given the log's mark reads the incarnation next, so the status must show it.
+    publish();
     parts.logMarks.begin(receipts, record.getCustody());
     advance();
   }

@@ -180,10 +180,7 @@ public final class StoreHost extends Host {
     return !longestLease.isZero()
         && time < rewoundAt()
         && Stream.concat(abandoned.stream(), Stream.of(program))
-            .anyMatch(
-                other ->
-                    other.incarnation() > serving.incarnation()
-                        || (other != serving && other.hasJustStarted()));
+            .anyMatch(other -> other.incarnation() > serving.incarnation());
   }
 
   Authorities authorities() {

@@ -86,14 +86,6 @@ public final class StoreProcess implements Endpoint {
     return data;
   }
 
-  /** Whether the authority has given it an incarnation that its status does not show yet. */
-  boolean hasJustStarted() {
-    return inbox.process().alive()
-        && participant != null
-        && incarnation() == 0
-        && participant.logMarks().atStart().isDone();
-  }
-
   long incarnation() {
     return participant == null ? 0 : participant.status().incarnation();
   }
