@@ -82,7 +82,7 @@ In run 6 the erasures completed and the second client got no wrong answer. The b
 | Complete means zero, and stays so | The bench; counts after completion, and again at the end | Held |
 | Every refusal is audited | The bench; a search for each of the second client's refusals | Held |
 | Others' writes succeed, and are kept | The bench; every kept row read from the primary and its replicas at the end | Held, but for destroyed logs |
-| A wiped or rolled-back primary stays out | `/readyz`, a list, a count and a write on 13 such nodes | None served |
+| A wiped or rolled-back primary stays out | `/readyz`, a list, a count and a write on 14 such nodes | None served |
 | No false alarm after a power loss | Every node's status and the rollback metric, each second | None |
 | An acknowledgement finishes only its job | Wrong shards and guessed ids; ids compared across deliveries and restarts | Every wrong one was refused, and no id changed |
 | `nothing_found` and exact counts are true | 64,000 erasures compared with what was written | Held; run 12 is apart, below |
