@@ -50,5 +50,27 @@ Locking and then deleting 16,384 rows took 45 to 56 ms, against 23 to 26 ms for 
 25 s. Rows that nothing can share or refer to are now deleted unlocked after a subject's first batch.
 
 That brought it to 18 s in one run, and a subject two joins away took 47 s. The first release took 9 and 10 s some minutes earlier,
-under a higher load. We have not found the rest of the difference. Each batch now also surveys the catalogue and reads the rules
-twice, which is our guess.
+under a higher load.
+
+## Where the rest of a large sweep's time went
+
+We guessed at the catalogue reads, which were the smaller part. These runs erased 2M rows by a subject column with
+`pg_stat_statements` on and no other writers, at load averages of 30 to 115. The first release had one table, and the others had
+the bench's five. Wall times include about 3 s for the command to start and the fence to arrive.
+
+| | Runs | Wall, s | Sweeping backend's CPU, s | `DELETE`, s, first run |
+|---|---|---|---|---|
+| First release | 5 | 8.3 to 11.4 | 4.5 to 5.3 | 4.0 |
+| Before | 3 | 18.8 to 22.1 | 10.3 to 11.6 | 5.8 |
+| No probe after a full batch, no query for a finished step, one read of the rules | 3 | 15.6 to 20.2 | 8.4 to 8.5 | 6.1 |
+| The planner may scan the table, too | 2 | 17.2 to 17.6 | 7.1 | 4.8 |
+
+An index scan starts at the subject's first entry, and passes those of all the rows already deleted, so its cost is quadratic.
+Each batch paid that twice: in the probe for any row (1.7 s in all), and in the `DELETE`. `auto_explain` showed that the first
+release used a sequential scan here, and its buffer counts fit a synchronized scan that resumes where the last one ended. We had
+turned those scans off. The planner picks one only where few subjects fill a table, as in the bench.
+
+The sweep is still slower than the first release's. The statement log shows 1.3 s for the count of rows left, which the sweep waits
+for; 1.4 s of parsing and planning, against 0.2 s; 0.8 s for the survey before each batch; and 0.75 s for the last check, against
+0.1 s. About 3 s between statements is unexplained. Through two joins, 1M rows took 2.8 s to lock and 3.4 s to delete, since each
+row's owners are looked up again. That case was not measured after these changes.

@@ -76,3 +76,13 @@ tables, under their constraints. The price is that a kept row still holds its un
   statement's text. A new policy is seen without it.
 - A superuser's view reads beneath every policy. Giving it to another owner would need a role, and dumps hold no roles. `attach`
   sets `security_invoker` where every caller has the same rights on the tables, and any other such view is a fault.
+
+## A row whose parent is not yet committed
+
+With no foreign key, such a row is let in as nobody's, even after the fence. Waiting only for the writers that missed the fence let
+it commit after a count of zero. Tests showed two ways: a child that began while the sweep waited for its parent, and a snapshot
+that had the fence but not the parent, which could write the child at any later time.
+
+One more wait after the keys are recorded would not do for a chain, since each late row can have a late child. So `Drain` waits once
+for each join of the longest chain, and before each wait it outdates all snapshots, as a new fence does. That costs a synced commit
+for each join, shared by the erasures that are swept together, and adds no work to the write trigger.

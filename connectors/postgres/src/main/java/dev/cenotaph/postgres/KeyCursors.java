@@ -12,6 +12,9 @@ final class KeyCursors {
   /** In hexadecimal, above every hash. */
   static final String END = "ff".repeat(33);
 
+  /** Below every hash. It marks a step that has no keys, and whose last batch was full. */
+  static final String BEGUN = "00";
+
   private final Map<Target, Map<String, String>> byTarget = new HashMap<>();
 
   /** Moves these targets' cursors to a new set, so that a batch which fails starts them afresh. */
@@ -28,6 +31,10 @@ final class KeyCursors {
 
   void keep(Target target, KeyCursors from) {
     byTarget.put(target, from.byTarget.getOrDefault(target, new HashMap<>()));
+  }
+
+  void clear() {
+    byTarget.clear();
   }
 
   boolean has(Target target) {

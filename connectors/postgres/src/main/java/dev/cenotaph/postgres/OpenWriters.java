@@ -6,14 +6,16 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * The drain. A writer locks its table before its rows are judged, and keeps the lock to its end. So
- * one that did not hold the lock when a fence had been published meets that fence, and a sweep need
- * wait only for those that did. Writers pay nothing for this, and never wait. Engine loop only.
+ * One round of the {@link Drain}. A writer locks its table before its rows are judged, and keeps
+ * the lock to its end. So one that did not hold the lock when a fence had been published meets that
+ * fence, and a sweep need wait only for those that did. Writers pay nothing for this, and never
+ * wait. Engine loop only.
  */
 final class OpenWriters {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -24,7 +26,7 @@ final class OpenWriters {
       SELECT DISTINCT virtualtransaction, coalesce('process ' || pid, 'a prepared transaction')
       FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND relation IN (SELECT relation FROM cenotaph.member)""";
+        AND relation IN (SELECT relation FROM cenotaph.member WHERE id = ANY (?::integer[]))""";
 
   /** A transaction that has met every fence up to {@code knows}. */
   private record Writer(String name, long knows, Stopwatch age) {}
@@ -37,12 +39,16 @@ final class OpenWriters {
     this.published = published;
   }
 
-  /** Returns once no transaction can commit a row that was judged without the fence. */
-  void await(Sql sql, long position) throws SQLException, IOException {
-    if (listedAt >= position && unaware(position).isEmpty()) {
-      return;
+  /**
+   * Waits until no transaction can commit a row to these tables that was judged without the fence.
+   * Returns the last position of which that is true.
+   */
+  long await(Sql sql, List<PersonalTable> tables, long position) throws SQLException, IOException {
+    if (settled() >= position) {
+      return settled();
     }
-    for (list(sql); unaware(position).isPresent(); list(sql)) {
+    Object ids = tables.stream().mapToInt(table -> table.id).toArray();
+    for (list(sql, ids); unaware(position).isPresent(); list(sql, ids)) {
       Writer writer = unaware(position).orElseThrow();
       if (writer.age.elapsed().compareTo(PATIENCE) > 0) {
         throw new IOException(
@@ -50,16 +56,22 @@ final class OpenWriters {
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
+    return settled();
+  }
+
+  private long settled() {
+    return open.values().stream().mapToLong(Writer::knows).reduce(listedAt, Math::min);
   }
 
   private Optional<Writer> unaware(long position) {
     return open.values().stream().filter(writer -> writer.knows < position).findAny();
   }
 
-  private void list(Sql sql) throws SQLException {
+  private void list(Sql sql, Object ids) throws SQLException {
     long position = published.getAsLong();
     Map<String, Writer> now = new HashMap<>();
-    for (var holder : sql.list(HOLDERS, row -> Map.entry(row.getString(1), row.getString(2)))) {
+    for (var holder :
+        sql.list(HOLDERS, row -> Map.entry(row.getString(1), row.getString(2)), ids)) {
       Writer fresh = new Writer(holder.getValue(), listedAt, Stopwatch.createStarted());
       now.put(holder.getKey(), open.getOrDefault(holder.getKey(), fresh));
     }

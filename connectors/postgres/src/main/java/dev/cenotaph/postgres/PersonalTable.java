@@ -56,6 +56,11 @@ final class PersonalTable {
     return viaLinks().stream().mapToInt(link -> 1 + link.target().joins()).sum();
   }
 
+  /** How many joins the longest chain to an owner has. */
+  int depth() {
+    return viaLinks().stream().mapToInt(link -> 1 + link.target().depth()).max().orElse(0);
+  }
+
   List<Link> linksOtherThan(Link link) {
     return links.stream().filter(other -> other.number() != link.number()).toList();
   }

@@ -55,7 +55,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private final Database.Link fences;
   private final Sweeps sweeps;
   private final AtomicLong published = new AtomicLong();
-  private final OpenWriters writers = new OpenWriters(published::get);
+  private final Drain drain;
   private volatile Positions progress = Positions.NONE;
 
   PostgresEngine(Database database, PostgresConfig config) throws IOException {
@@ -63,6 +63,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     link = database.patientLink("sweeper");
     fences = database.link("fences");
     sweeps = new Sweeps(link);
+    drain = new Drain(link, published::get, () -> outdateSnapshots(link));
   }
 
   Sweeps sweeps() {
@@ -86,11 +87,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
     Object subjects = Targets.of(targets).subjects();
-    link.transaction(
-        sql -> {
-          writers.await(sql, sql.number(NEWEST_FENCE, subjects));
-          return true;
-        });
+    drain.await(link.transaction(sql -> sql.number(NEWEST_FENCE, subjects)));
     return sweeps.sweep(targets, limit);
   }
 
@@ -180,6 +177,12 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private void publish(LogHead head) throws IOException {
     fences.transaction(sql -> sql.texts("SELECT cenotaph.publish()"));
     published.accumulateAndGet(head.getPosition(), Math::max);
+  }
+
+  /** From here on, every older snapshot is treated as one that lacks a fence. */
+  private static void outdateSnapshots(Database.Link link) throws IOException {
+    link.save("installed_by = pg_current_xact_id()");
+    link.transaction(sql -> sql.texts("SELECT cenotaph.publish()"));
   }
 
   @Override

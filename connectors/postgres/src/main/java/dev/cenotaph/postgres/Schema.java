@@ -124,14 +124,18 @@ final class Schema {
    */
   void requireCurrent(Sql sql) throws SQLException {
     sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
-    if (!read(sql).outline().equals(outline())) {
+    if (differsFrom(read(sql))) {
       throw new SQLException("The tables changed during the sweep");
     }
   }
 
+  boolean differsFrom(Schema other) {
+    return !other.outline().equals(outline());
+  }
+
   private List<Object> outline() {
     return List.of(
-        tables.stream().map(table -> List.of(table.oid, table.rule)).toList(),
+        tables.stream().map(table -> List.of(table.oid, table.name, table.rule)).toList(),
         foreignKeys.stream().map(key -> key.from() + " " + key.refers("r", "t")).toList());
   }
 

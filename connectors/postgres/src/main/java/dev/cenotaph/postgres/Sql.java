@@ -107,6 +107,11 @@ final class Sql implements Closeable {
     script("SET LOCAL enable_seqscan = off; SET LOCAL enable_mergejoin = off");
   }
 
+  /** Undoes part of {@link #followIndexes}. */
+  void allowTableScans() throws SQLException {
+    script("SET LOCAL enable_seqscan = on");
+  }
+
   void run(String statement, Object... values) throws SQLException {
     try (PreparedStatement prepared = prepare(statement, values)) {
       prepared.execute();

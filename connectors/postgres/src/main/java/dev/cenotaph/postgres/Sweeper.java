@@ -206,8 +206,8 @@ final class Sweeper {
 
   private void delete(Link link) throws SQLException {
     PersonalTable table = link.table();
-    if (resumed && table.simple() && schema.keysTo(table).isEmpty()) {
-      deleteUnlocked((Link.Direct) link);
+    if (cursors != null && resumed && table.simple() && schema.keysTo(table).isEmpty()) {
+      deleteUnlocked((Link.Direct) link, cursors);
       return;
     }
     String free = ownerless(link) + " AND " + unreferred(link.table());
@@ -226,16 +226,27 @@ final class Sweeper {
    * Locking doubles the work, and rows that nothing can share or refer to need no second look. A
    * subject's first batch locks them even so, in order not to wait for someone else's lock.
    */
-  private void deleteUnlocked(Link.Direct link) throws SQLException {
+  private void deleteUnlocked(Link.Direct link, KeyCursors cursors) throws SQLException {
     for (Table part : tables.values()) {
-      Targets open = open(this::room, targets.from());
+      if (part.root() != link.table()) {
+        continue;
+      }
+      String step = "unlocked " + part.oid();
+      Targets open = unfinished(cursors, step, this::room);
       String rows = left.from(link, "ONLY " + part.name()) + " AND " + due(link);
-      if (part.root() == link.table()
-          && !open.query(sql, ANY.formatted(rows), row -> true).isEmpty()) {
+      // A look passes the index entries of all the rows that are gone, so a second one is dear.
+      if (open.list().stream().anyMatch(each -> cursors.at(each, step).equals(KeyCursors.BEGUN))
+          || !open.query(sql, ANY.formatted(rows), row -> true).isEmpty()) {
+        // A scan of a large table resumes where the last one ended, and an index starts afresh.
+        sql.allowTableScans();
         open.query(
             sql,
             DELETE.formatted(part.name(), rows, link.subject("t")),
             row -> changed.merge(open.list().get(row.getInt(1)), row.getLong(2), Long::sum));
+        sql.followIndexes();
+      }
+      for (Target target : open.list()) {
+        cursors.move(target, step, room(target) > 0 ? KeyCursors.END : KeyCursors.BEGUN);
       }
     }
   }
@@ -273,7 +284,7 @@ final class Sweeper {
       return distinct(locked(open(most, targets.from()), query, new HashMap<>()));
     }
     String step = purpose + " " + link.table().id + " " + link.number();
-    Targets open = open(most, target -> cursors.at(target, step));
+    Targets open = unfinished(cursors, step, most);
     Map<Target, String> lastKeys = new HashMap<>();
     String query =
         LOCK.formatted(
@@ -319,6 +330,13 @@ final class Sweeper {
 
   private Targets open(ToLongFunction<Target> most, Function<Target, String> from) {
     return new Targets(targets.list().stream().filter(each -> room(each) > 0).toList(), most, from);
+  }
+
+  private Targets unfinished(KeyCursors cursors, String step, ToLongFunction<Target> most) {
+    Function<Target, String> at = target -> cursors.at(target, step);
+    List<Target> open = open(most, at).list();
+    return new Targets(
+        open.stream().filter(each -> !at.apply(each).equals(KeyCursors.END)).toList(), most, at);
   }
 
   private void count(LockedRow row) {

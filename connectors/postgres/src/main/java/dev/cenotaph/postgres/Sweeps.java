@@ -34,6 +34,9 @@ final class Sweeps {
    */
   private final KeyCursors underWay = new KeyCursors();
 
+  /** It serves the batches that have no keys to record. One that finds it outdated rolls back. */
+  private @Nullable Schema lastRead;
+
   Sweeps(Database.Link link) {
     this.link = link;
   }
@@ -82,21 +85,13 @@ final class Sweeps {
       Targets targets, Targets unrecorded, int limit, @Nullable KeyCursors cursors)
       throws IOException {
     boolean byPlace = cursors == null;
-    Schema schema =
-        link.transaction(
-            sql -> {
-              if (!targets.query(sql, AWAITS_ADOPTION, row -> true).isEmpty()) {
-                throw new IOException(
-                    "Waiting for the reopening, which decides whose the rows are");
-              }
-              Schema read = Schema.read(sql);
-              sql.followIndexes();
-              JoinKeys.recoverHints(sql, read, unrecorded);
-              JoinKeys.record(sql, read, unrecorded, byPlace);
-              return read;
-            });
+    if (lastRead == null || !unrecorded.list().isEmpty()) {
+      lastRead = link.transaction(sql -> recordKeys(sql, targets, unrecorded, cursors));
+    }
+    Schema schema = lastRead;
     return link.transaction(
         sql -> {
+          requireAdopted(sql, targets);
           Map<String, Long> before = insertedElsewhere(sql);
           Sweeper sweeper = new Sweeper(sql, schema, targets, limit, cursors);
           sql.followIndexes();
@@ -105,11 +100,37 @@ final class Sweeps {
             sweeper.requireUnblocked();
           }
           if (!changed.isEmpty()) {
-            requireNoCopies(before, insertedElsewhere(sql));
+            // This restores the search path, under which the next query was planned.
             schema.requireCurrent(sql);
+            requireNoCopies(before, insertedElsewhere(sql));
           }
           return changed;
         });
+  }
+
+  private Schema recordKeys(Sql sql, Targets targets, Targets fresh, @Nullable KeyCursors cursors)
+      throws SQLException, IOException {
+    requireAdopted(sql, targets);
+    Schema read = Schema.read(sql);
+    Targets unrecorded = fresh;
+    if (lastRead != null && lastRead.differsFrom(read)) {
+      // A new join has keys that the sweeps under way have not recorded.
+      unrecorded = targets;
+      underWay.clear();
+      if (cursors != null) {
+        cursors.clear();
+      }
+    }
+    sql.followIndexes();
+    JoinKeys.recoverHints(sql, read, unrecorded);
+    JoinKeys.record(sql, read, unrecorded, cursors == null);
+    return read;
+  }
+
+  private static void requireAdopted(Sql sql, Targets targets) throws SQLException, IOException {
+    if (!targets.query(sql, AWAITS_ADOPTION, row -> true).isEmpty()) {
+      throw new IOException("Waiting for the reopening, which decides whose the rows are");
+    }
   }
 
   private static Map<String, Long> insertedElsewhere(Sql sql) throws SQLException {
