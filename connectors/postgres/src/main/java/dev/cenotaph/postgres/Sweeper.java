@@ -104,6 +104,8 @@ final class Sweeper {
         deleteLoops(links);
       }
     }
+    CoOwners.redeem(sql, schema, open(this::room, targets.from()))
+        .forEach((target, rows) -> changed.merge(target, rows, Long::sum));
     return changed;
   }
 
@@ -217,8 +219,9 @@ final class Sweeper {
       String delete =
           "DELETE FROM ONLY %s t WHERE %s AND %s RETURNING t.ctid::text"
               .formatted(part.getKey().name(), LockedRow.AT_PLACES, free);
+      CoOwners others = new CoOwners(sql, claims, part.getValue());
       Set<String> gone = new HashSet<>(sql.texts(delete, LockedRow.places(part.getValue())));
-      part.getValue().stream().filter(row -> gone.contains(row.place())).forEach(this::count);
+      count(part.getValue().stream().filter(row -> gone.contains(row.place())).toList(), others);
     }
   }
 
@@ -257,7 +260,8 @@ final class Sweeper {
     for (Link link : links) {
       rows.addAll(lock("loops", link, ownerless(link), target -> Long.MAX_VALUE));
     }
-    CycleRemoval.delete(sql, schema, rows).forEach(this::count);
+    CoOwners others = new CoOwners(sql, claims, rows);
+    count(CycleRemoval.delete(sql, schema, rows), others);
   }
 
   /** That no live subject owns the row {@code t}. Someone may join it while it is being locked. */
@@ -337,6 +341,11 @@ final class Sweeper {
     List<Target> open = open(most, at).list();
     return new Targets(
         open.stream().filter(each -> !at.apply(each).equals(KeyCursors.END)).toList(), most, at);
+  }
+
+  private void count(List<LockedRow> deleted, CoOwners others) throws SQLException {
+    deleted.forEach(this::count);
+    others.credit(deleted);
   }
 
   private void count(LockedRow row) {

@@ -82,6 +82,26 @@ class SharedRowsTest extends AttachedBank {
   }
 
   @Test
+  void aRowCountsForTheOwnerItNamesThoughALinkThatCannotBeCutDeletesIt() throws Exception {
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, manager text);
+        CREATE TABLE holders (pot int NOT NULL REFERENCES pots, who text NOT NULL);
+        INSERT INTO pots VALUES (1, 'di'), (2, 'di'), (3, 'di'), (4, 'cy');
+        INSERT INTO holders VALUES (1, 'cy'), (2, 'cy'), (3, 'cy'), (4, 'cy')""",
+        """
+        {"name": "public.holders", "subject": "who"},
+        {"name": "public.pots", "subject": "manager",
+          "via": {"table": "public.holders", "on": {"id": "pot"}}}""");
+    fence("di", 2);
+
+    assertThat(erase("cy")).isEqualTo(8);
+
+    assertThat(server.sql("TABLE pots")).isEmpty();
+    assertThat(List.of(sweep("di", 2), sweep("di", 2), sweep("di", 2))).containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
   void eachOwnerHasAGenerationOfItsOwn() throws Exception {
     erase("ann");
     fence("ann", 3);
