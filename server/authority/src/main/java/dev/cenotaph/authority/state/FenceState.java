@@ -36,8 +36,13 @@ import java.util.List;
  * syntax is checked before it is proposed, because one that failed here would fail everywhere.
  */
 public final class FenceState {
-  /** Of commands and of snapshots. */
-  public static final int FORMAT = 1;
+  /**
+   * Of commands and of snapshots. Raise it with any new field, because an older release would skip
+   * that field and reach another state.
+   */
+  public static final int FORMAT = 2;
+
+  private static final int OLDEST_FORMAT = 1;
 
   private final FenceLog log;
   private final ProgressTable records;
@@ -325,6 +330,11 @@ public final class FenceState {
 
   private static void checkFormat(String what, int format) {
     checkState(
-        format == FORMAT, "This release reads %ss of format %s, not %s", what, FORMAT, format);
+        format >= OLDEST_FORMAT && format <= FORMAT,
+        "This release reads %ss of formats %s to %s, not %s",
+        what,
+        OLDEST_FORMAT,
+        FORMAT,
+        format);
   }
 }

@@ -93,8 +93,14 @@ class FenceMachineTest {
   void anUnknownFormatIsAnError() {
     assertThatIllegalStateException()
         .isThrownBy(
-            () -> machine.apply(9, Command.newBuilder().setFormat(2).build().toByteString()))
-        .withMessageContaining("format 1, not 2");
+            () -> machine.apply(9, Command.newBuilder().setFormat(3).build().toByteString()))
+        .withMessageContaining("formats 1 to 2, not 3");
+  }
+
+  @Test
+  void itReadsTheFirstReleasesFormatAndWritesOneThatItRefuses() {
+    machine.apply(++index, Command.newBuilder().setFormat(1).build().toByteString());
+    assertThat(FenceState.FORMAT).isGreaterThan(1);
   }
 
   private List<Object> everything() {
