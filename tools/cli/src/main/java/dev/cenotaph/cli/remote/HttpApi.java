@@ -38,7 +38,7 @@ public final class HttpApi {
   /** Longer than a node waits for the authority before it gives up and says so. */
   private static final Duration AUTHORITY_TIMEOUT = Duration.ofSeconds(15);
 
-  /** For work that grows with a store's size. */
+  /** For work that grows with a store's size. {@link KeepAliveSockets} notice a dead machine. */
   private static final Duration NO_TIMEOUT = Duration.ZERO;
 
   private final ClusterMap cluster;
@@ -48,7 +48,10 @@ public final class HttpApi {
 
   public HttpApi(ClusterFile file, String token) {
     cluster = file.map();
-    tls = file.caPem() == null ? null : Trust.only(file.caPem()).getSocketFactory();
+    tls =
+        file.caPem() == null
+            ? null
+            : new KeepAliveSockets(Trust.only(file.caPem()).getSocketFactory());
     this.token = token;
     failover = new Failover(cluster.authority().size(), 0);
   }
