@@ -56,6 +56,10 @@ Merging a returning replica's extra rows into the primary was rejected. Without 
 lacks cannot be told from one that was deleted after the repair. The replica keeps its rows, answers reads and is not
 ready. The operator can copy rows out, repair again with `--from`, or give them up, which takes a backup first.
 
+That backup was at first an ordinary one, so on a primary the next backup deleted it, and the repair's own two backups could
+displace an older one that went further than the chosen copy. Such backups are now marked with a file, stay until they
+expire, and never count as the newest. A field in the manifest was rejected, because a scrub rewrites it from another thread.
+
 ## Shard counts
 
 A node confirms other shards' erasures unseen, so with a wrong count it confirmed some of its own. Starts and receipts

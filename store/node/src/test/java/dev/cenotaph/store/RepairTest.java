@@ -11,8 +11,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.Backups;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.log.Lineage;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,7 +109,73 @@ class RepairTest {
 
     Path aside = Path.of(far.store().acceptLoss(RepairOptions.NONE).get().setAside());
     assertAllHold("bob", keys(0, 3));
+    assertThat(new Backups(far.config()).newest()).isEmpty();
+    backUpTwice(far);
     assertThat(JournaledEngine.markerOf(aside.resolve("data")).offset()).isEqualTo(15);
+  }
+
+  @Test
+  void backupsOfRowsThatAPrimaryGaveUpStayUntilTheyExpire() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    near.close();
+    far.close();
+    primary.put("ann", 10, 15);
+    Path further = Path.of(primary.store().backup().get().path());
+    primary.put("ann", 15, 20);
+    primary.close();
+    delete(primary.layout().writes());
+    near.start(NO_TRIMMING);
+
+    Path aside = Path.of(primary.repair(new RepairOptions("near-0", List.of("far-0"))).setAside());
+    primary.close();
+    primary.serve(NO_TRIMMING);
+    backUpTwice(primary);
+
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 10));
+    assertThat(JournaledEngine.markerOf(further.resolve("data")).offset()).isEqualTo(15);
+    assertThat(JournaledEngine.markerOf(aside.resolve("data")).offset()).isEqualTo(20);
+    assertThat(primary.custody().backups().backups()).hasSize(4);
+
+    primary.close();
+    Backups stopped = new Backups(primary.config());
+    for (Backup backup : stopped.all()) {
+      Path manifest = backup.folder().resolve("backup.json");
+      String takenAt = Long.toString(backup.entry().takenAtMs());
+      Files.writeString(manifest, Files.readString(manifest).replace(takenAt, "1"));
+    }
+    Backups expired = new Backups(primary.config());
+    expired.prune();
+    assertThat(expired.all()).map(Backup::folder).containsExactly(stopped.newest().get().folder());
+  }
+
+  @Test
+  void replicasFollowARepairThatWasRepeatedAfterACrash() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    primary.close();
+    delete(primary.layout().writes());
+    var data = new DataFolder(primary.layout().data());
+    var leftByRepair = new AtomicReference<Lineage>();
+    primary.onOpen = () -> leftByRepair.set(data.lineage());
+    near.close();
+    far.close();
+    primary.repair(new RepairOptions(null, List.of("near-0", "far-0")));
+    // This leaves the folders as a crash does between the repair's backup and its new log.
+    primary.close();
+    delete(primary.layout().writes());
+    data.restore(new Backups(primary.config()).newest().orElseThrow());
+    data.keep(leftByRepair.get());
+
+    near.start(NO_TRIMMING);
+    far.start(NO_TRIMMING);
+    primary.repair(RepairOptions.NONE);
+    primary.put("ann", 10, 12);
+
+    assertAllHold("ann", keys(0, 12));
+  }
+
+  private static void backUpTwice(TestNode node) throws Exception {
+    node.store().backup().get();
+    node.store().backup().get();
   }
 
   @Test

@@ -60,6 +60,9 @@ final class TestNode implements AutoCloseable {
   /** The replicas in the configuration, which a repair waits for. */
   List<String> replicas = List.of("copy");
 
+  /** Runs each time that the node opens its data, before it has used its log. */
+  volatile Runnable onOpen = () -> {};
+
   Schedule schedule = Schedule.DEFAULT;
   private final Path dir;
   private final String store;
@@ -183,6 +186,7 @@ final class TestNode implements AutoCloseable {
             tuning,
             opened -> {
               openStore = opened;
+              onOpen.run();
               fencing = new ScriptedFencing(erased, record);
               return fencing;
             },

@@ -14,12 +14,15 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,9 +31,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's backups, in numbered folders. One is built under another name and renamed when it is
  * durable. One thread takes and prunes them, and one replaces them; any may look and pin.
+ *
+ * <p>A backup that is set aside may hold the last copy of rows that an operator gave up. It stays
+ * until it expires, and is listed and scrubbed, but it never counts among the newest.
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
+
+  /** An empty file. It is apart from the manifest, which a scrub may be replacing meanwhile. */
+  private static final String SET_ASIDE = "set-aside";
 
   /** One call of {@link #prune} is short, since checkpoints wait for the same thread. */
   private static final Duration PRUNING_TURN = Duration.ofSeconds(1);
@@ -47,6 +56,7 @@ public final class Backups implements BackupCatalog {
   /** Expired or replaced, and still on the disk. */
   private final List<Backup> leaving = new ArrayList<>();
 
+  private final Set<Path> foldersSetAside = new HashSet<>();
   private final Multiset<Backup> pinned = HashMultiset.create();
   private long lastNumber;
 
@@ -75,9 +85,16 @@ public final class Backups implements BackupCatalog {
             FileTrees.delete(other);
           }
         }
-        oldestFirst.add(backup);
+        add(backup);
         lastNumber = Long.parseLong(name);
       }
+    }
+  }
+
+  private synchronized void add(Backup backup) {
+    oldestFirst.add(backup);
+    if (Files.exists(backup.folder().resolve(SET_ASIDE))) {
+      foldersSetAside.add(backup.folder());
     }
   }
 
@@ -85,8 +102,13 @@ public final class Backups implements BackupCatalog {
     return List.copyOf(oldestFirst);
   }
 
+  /** Those that are not set aside, oldest first. */
+  public synchronized List<Backup> restorable() {
+    return oldestFirst.stream().filter(each -> !foldersSetAside.contains(each.folder())).toList();
+  }
+
   public Optional<Backup> newest() {
-    return all().stream().reduce((older, newer) -> newer);
+    return restorable().stream().reduce((older, newer) -> newer);
   }
 
   /** While a replaced snapshot is still on the disk, its backup is listed as not yet scrubbed. */
@@ -111,6 +133,31 @@ public final class Backups implements BackupCatalog {
    * @param applied how far the log had been applied before this call
    */
   public Backup take(JournaledEngine engine, LogMarker applied) throws IOException {
+    return take(engine, applied, false);
+  }
+
+  /** Takes a backup that is set aside from the start, so that it displaces no other. */
+  public Backup takeAside(JournaledEngine engine, LogMarker applied) throws IOException {
+    return take(engine, applied, true);
+  }
+
+  /** On the thread that prunes. */
+  public void setAside(Predicate<Backup> givenUp) throws IOException {
+    for (Backup backup : restorable()) {
+      if (givenUp.test(backup)) {
+        markAside(backup.folder());
+        synchronized (this) {
+          foldersSetAside.add(backup.folder());
+        }
+      }
+    }
+  }
+
+  private static void markAside(Path folder) throws IOException {
+    DurableFiles.replace(folder.resolve(SET_ASIDE), new byte[0]);
+  }
+
+  private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
     Path folder = root.resolve("%010d".formatted(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     try {
@@ -118,14 +165,15 @@ public final class Backups implements BackupCatalog {
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
+      if (aside) {
+        markAside(draft());
+      }
       DurableFiles.rename(draft(), folder);
     } finally {
       FileTrees.delete(draft());
     }
     Backup backup = Backup.read(folder, retention);
-    synchronized (this) {
-      oldestFirst.add(backup);
-    }
+    add(backup);
     prune();
     return backup;
   }
@@ -192,12 +240,15 @@ public final class Backups implements BackupCatalog {
 
   private synchronized List<Backup> due() {
     long nowMs = System.currentTimeMillis();
-    List<Backup> all = all();
-    for (int i = 0; i < all.size() - (needsOne ? 1 : 0); i++) {
-      Backup backup = all.get(i);
-      if ((i < all.size() - RETAINED || backup.entry().expiresAtMs() <= nowMs)
+    List<Backup> restorable = restorable();
+    List<Backup> displaced = restorable.subList(0, Math.max(0, restorable.size() - RETAINED));
+    Backup needed = needsOne ? newest().orElse(null) : null;
+    for (Backup backup : all()) {
+      if ((displaced.contains(backup) || backup.entry().expiresAtMs() <= nowMs)
+          && !backup.equals(needed)
           && pinned.stream().noneMatch(pin -> pin.folder().equals(backup.folder()))) {
         oldestFirst.remove(backup);
+        foldersSetAside.remove(backup.folder());
         leaving.add(backup);
       }
     }

@@ -256,6 +256,12 @@ public final class StoreIncarnation implements OpenData, Closeable {
     return parts.backups().take(engine, applied());
   }
 
+  /** On the upkeep thread, for data that is about to be given up. */
+  public Backup setAside() throws IOException {
+    applier.caughtUp().join();
+    return parts.backups().takeAside(engine, applied());
+  }
+
   /** Checkpoints every acknowledged write. Whatever feeds the replayer must have stopped. */
   @Override
   public void close() throws IOException {

@@ -7,6 +7,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.store.v1.EpochSpan;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which epoch wrote which offsets of a shard, oldest first, across every log that it has had. An
@@ -78,6 +79,12 @@ public record Lineage(int format, List<Span> spans) {
             .skip(Math.max(0, spans.size() - MAX_EPOCHS))
             .map(s -> new Span(s.epochId(), Math.min(s.after(), end), Math.min(s.last(), end)))
             .toList());
+  }
+
+  /** This lineage, and then an epoch that begins at the marker and has written nothing. */
+  public Lineage thenEmptyAt(LogMarker start) {
+    Span empty = new Span(start.logId(), start.offset(), start.offset());
+    return of(Stream.concat(spans.stream(), Stream.of(empty)).toList());
   }
 
   /** The epoch that wrote the record at this offset, or the first if there is no such record. */

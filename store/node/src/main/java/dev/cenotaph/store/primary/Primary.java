@@ -102,7 +102,7 @@ public final class Primary implements NodeRole {
       return;
     }
     var retention = new Retention(parts.tuning().backupAfterBytes(), parts.tuning().keepLogBytes());
-    List<Snapshot> backups = parts.backups().all().stream().map(Backup::snapshot).toList();
+    List<Snapshot> backups = parts.backups().restorable().stream().map(Backup::snapshot).toList();
     retention.trim(log, backups, store.checkpointOffset());
     if (retention.backupIsDue(log, backups) || parts.backups().newestIsAgeing()) {
       store.backup();

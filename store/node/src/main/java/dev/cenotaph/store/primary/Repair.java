@@ -143,20 +143,27 @@ final class Repair {
       if (best.backup() != null) {
         data.copyIn(best.backup());
       }
-      if (own.reaches().offset() > 0
-          && !lineage.through(best.reaches().offset()).includes(own.reaches())) {
-        setAside = backUpAs(own.reaches()).folder().toString();
+      if (isGivenUp(own.reaches(), lineage)) {
+        try (JournaledEngine engine = parts.openEngine()) {
+          engine.checkpoint(own.reaches());
+          setAside = parts.backups().takeAside(engine, own.reaches()).folder().toString();
+        }
       }
       data.swapIn();
     }
+    parts.backups().setAside(backup -> isGivenUp(backup.marker(), lineage));
     long kept = data.marker().offset();
     // No offset of a lost record may be used again, whichever copy may still hold that record.
     long highest = sources.stream().mapToLong(source -> source.reaches().offset()).max().orElse(0);
     var random = new SecureRandom();
     LogMarker start =
         WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED, random);
-    data.keep(lineage.through(kept));
-    backUpAs(start);
+    // After a crash from here on the data is at the start, and a second repair needs its lineage.
+    data.keep(lineage.through(kept).thenEmptyAt(start));
+    try (JournaledEngine engine = parts.openEngine()) {
+      engine.checkpoint(start);
+      parts.backups().take(engine, start);
+    }
     WriteLog.create(parts.layout().writeLog(), start, lineage.through(kept), random);
 
     var report =
@@ -179,10 +186,8 @@ final class Repair {
         .orElse(Lineage.endingAt(best.reaches()));
   }
 
-  private Backup backUpAs(LogMarker marker) throws IOException {
-    try (JournaledEngine engine = parts.openEngine()) {
-      engine.checkpoint(marker);
-      return parts.backups().take(engine, marker);
-    }
+  /** Whether a copy may hold records that the chosen one lacks. */
+  private boolean isGivenUp(LogMarker copy, Lineage ofBest) {
+    return copy.offset() > 0 && !ofBest.through(best.reaches().offset()).includes(copy);
   }
 }

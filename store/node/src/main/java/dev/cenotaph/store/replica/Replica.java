@@ -81,7 +81,9 @@ public final class Replica implements NodeRole {
     checkState(
         current.follower().diverged(),
         "This replica holds nothing that its primary is known to lack");
-    Backup aside = current.store().backupAsItIs();
+    Backup aside = current.store().setAside();
+    // The older backups are of the same abandoned history, and one may go further than the data.
+    parts.backups().setAside(backup -> true);
     current.follower().giveUpData();
     return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString());
   }
