@@ -58,6 +58,11 @@ final class AcceptedSockets implements SelectorManager.AcceptListener, Connectio
     }
   }
 
+  /** Takes every socket out of the table, once the server has stopped. */
+  void releaseAll() {
+    bySocket.keySet().forEach(socket -> onClosed((SelectableChannel) socket));
+  }
+
   /** The end point beneath TLS. */
   private static EndPoint socket(Connection connection) {
     EndPoint end = connection.getEndPoint();

@@ -104,6 +104,12 @@ final class Admission extends Handler.Wrapper {
     awaitAll(open.stream().map(exchange -> exchange.interrupt(unknown)).toList());
   }
 
+  /** Gives back all that the port still holds, since a stopping Jetty may not report every end. */
+  void releaseAll() {
+    open.forEach(Exchange::release);
+    sockets.releaseAll();
+  }
+
   private static void awaitAll(List<CompletableFuture<Void>> steps) {
     CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
         .exceptionally(failure -> null)

@@ -176,8 +176,12 @@ public final class Exchange {
         () -> response.flush(Callback.from(() -> end(null), this::end)), this::end);
   }
 
-  private void end(@Nullable Throwable failure) {
+  void release() {
     claims.forEach(Claim::close);
+  }
+
+  private void end(@Nullable Throwable failure) {
+    release();
     connection.caughtUp();
     if (failure == null) {
       ended.complete(null);

@@ -115,5 +115,6 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     admission.drain();
     javalin.stop();
+    admission.releaseAll();
   }
 }

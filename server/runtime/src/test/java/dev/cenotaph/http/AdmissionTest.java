@@ -40,6 +40,7 @@ class AdmissionTest {
   private HttpServer server;
 
   @AfterEach
+  @Timeout(120)
   void stop() throws Exception {
     released.complete(null);
     closer.close();
