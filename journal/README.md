@@ -115,6 +115,7 @@ describes the product as it is.
 
 These are the runs behind the [performance page](../docs/performance.md), with their machines and commits.
 
+- [The main job after the fixes](measurements/after-the-fixes.md)
 - [Fault tests](measurements/fault-tests.md), and their [second round](measurements/fault-tests-2.md)
 - [What single features cost in the first release](measurements/features.md)
 - [Speed of reads, exports, audits and start-up](measurements/interfaces.md)
