@@ -113,8 +113,13 @@ public final class SweepBudget {
         workNanos, Math.min(writeLatencyNanos / HUGE_EVEN_SPLIT_NANOS, HUGE_MAX_REST_FACTOR));
   }
 
+  /** Whether the node has had no write lately, so that extra work hurts nobody. */
+  boolean idle() {
+    return loop.nanos() - lastWriteAt > MEMORY_NANOS;
+  }
+
   private Duration rest(long workNanos, double factor) {
-    if (loop.nanos() - lastWriteAt > MEMORY_NANOS) {
+    if (idle()) {
       return Duration.ZERO;
     }
     return Duration.ofNanos((long) (Math.min(workNanos, MEMORY_NANOS) * factor));

@@ -17,9 +17,10 @@ import org.slf4j.LoggerFactory;
  * Counts the rows that each erasure removes, and tracks the position from which those counts are
  * known to be complete. Gate loop only.
  *
- * <p>A subject that outlasts its first chunk has the rest of its rows counted and reported at once.
- * The total then survives a crash on any engine, even one that finishes the sweep by itself when it
- * restarts.
+ * <p>On an idle node, a subject that outlasts its first chunk has the rest of its rows counted and
+ * reported at once. The total then survives a crash on any engine, even one that finishes the sweep
+ * by itself when it restarts. That count cannot be paced, so a node that is taking writes goes
+ * without, and after a crash its total is reported as a lower bound.
  */
 public final class SweepCounts {
   private static final Logger LOG = LoggerFactory.getLogger(SweepCounts.class);
@@ -117,14 +118,15 @@ public final class SweepCounts {
       }
       receipts.swept(sweep);
     }
-    List<Sweep> unfinished =
-        part.stream().filter(s -> !s.claimsDone && !s.countAsked && !s.again).toList();
-    if (!unfinished.isEmpty()) {
-      countRest(unfinished, receipts);
-    }
   }
 
-  private void countRest(List<Sweep> sweeps, Receipts receipts) {
+  /** Counts the rows that the unfinished sweeps have left, once for each. */
+  void countRest(List<Sweep> part, Receipts receipts) {
+    List<Sweep> sweeps =
+        part.stream().filter(s -> !s.claimsDone && !s.countAsked && !s.again).toList();
+    if (sweeps.isEmpty()) {
+      return;
+    }
     unreported++;
     for (Sweep sweep : sweeps) {
       sweep.countAsked = true;

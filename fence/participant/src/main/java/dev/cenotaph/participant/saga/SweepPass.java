@@ -117,6 +117,9 @@ public final class SweepPass {
             part.get(i).sweptAtMs = swept.atMs;
           }
           tools.counts.swept(part, removed, receipts);
+          if (tools.budget.idle()) {
+            tools.counts.countRest(part, receipts);
+          }
           if (!part.stream().allMatch(Sweep::verifiable)) {
             loop.schedule(tools.budget.restAfterChunk(swept.nanos), this::sweepNext);
           } else if (parts.isEmpty()) {
