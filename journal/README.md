@@ -25,6 +25,7 @@ describes the product as it is.
 - [A store that comes late is pending for every erasure](late-stores.md)
 - [Counting removed rows, and saying that there were none](row-counts.md)
 - [Kept rows, and faults that fail closed](kept-rows.md)
+- [Kept rows under two restores, and a retired store](kept-rows-and-restores.md)
 
 ## The authority
 
@@ -116,7 +117,8 @@ describes the product as it is.
 These are the runs behind the [performance page](../docs/performance.md), with their machines and commits.
 
 - [The main job after the fixes](measurements/after-the-fixes.md)
-- [Fault tests](measurements/fault-tests.md), and their [second round](measurements/fault-tests-2.md)
+- [Fault tests](measurements/fault-tests.md)
+- [Fault tests, second round](measurements/fault-tests-2.md)
 - [What single features cost in the first release](measurements/features.md)
 - [Speed of reads, exports, audits and start-up](measurements/interfaces.md)
 - [One machine, in the first release](measurements/one-machine.md)

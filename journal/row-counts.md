@@ -19,6 +19,10 @@ a sweep that a restore repeated counted its rows twice.
 The count has its own thread. On the lane's thread, a subject of 2M rows would hold up the newest erasures. Progress goes
 out twice a second. The same 600 rows, paused and carried over a restart, showed 198 midway and 600 at the end.
 
+That was not enough under load. At 450,000 writes/s the 14 stores all counted at once, and the worst store's p99 went from about 25 ms to
+between 56 and 369 ([the runs](measurements/after-the-fixes.md#the-cause)). So only an idle node now makes the count. A busy one that crashes in
+mid-sweep reports "at least", as it does for a small subject. A paced count was not tried, because `Verifier.count` cannot be interrupted.
+
 ## Knowing when a count may be short
 
 Some losses cannot be prevented: a crash between a small sweep and its receipt, a call that fails after deleting, and

@@ -58,11 +58,28 @@ The disk was not measured.
 | `ebc3457` | 449,648 | 9.4 | 23.4, ledger | 19 | 32 | 94 | 48 | 35.9 | 45,314 | 1,818 | 2 | 2.4 | 27 |
 | `bd29f09` | 449,168 | 13.4 | **71**, warehouse | 18 | 45 | 269 | 45 | 35.1 | 44,399 | 1,806 | 2 | 3.3 | 86 |
 
-## What is known about the slowdown
+## First guesses about the slowdown
 
 - The median write is slower too, so more is affected than the erasure's 3 s. No run of `bd29f09` left the erasure out, so it may not be the trigger.
 - Confirmations slowed in all 14 stores together, to a p99 of 107 ms or more. Reads and replica lag changed less. That suggests waits for the shared disk.
 - Each thread's CPU was read from `/proc` over 19 s. The `log` threads used 17 to 18 s, against 24 in the release's quiet runs, which would fit
   fewer and longer syncs. The new `count` threads used 3 s. The authority and the ledger's replicas used up to 9% more, and the primaries less.
 
-The next step is to repeat the last series with the disk's request times and without the erasure, and then to bisect with it. A run takes 90 s.
+## The cause
+
+The disk was the wrong guess. The one change that concerned only huge subjects was the [count of their remaining rows](../row-counts.md),
+which every store made at the same moment and with no rests. `7fa99e4` makes it only on a node that is taking no writes. This is the last
+series again, on another machine, with and without that one change.
+
+| Commit | Write p50 | Worst store's p99 | Complete, p99 | CPU-s a million | Waited | The 2M rows, s | Writes' p99 meanwhile |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `de6f543` | 19.3 | **369** | 605 | 42.1 | 104 | 4.8 | 441 |
+| `7fa99e4` | 11.4 | **56** | 135 | 38.6 | 25 | 2.6 | 51 |
+| `de6f543` | 12.1 | **56** | 290 | 35.0 | 1 | 3.1 | 69 |
+| `7fa99e4` | 9.5 | **28** | 93 | 37.0 | 4 | 2.3 | 41 |
+| `de6f543` | 12.8 | **275** | 798 | 34.5 | 2 | 3.1 | 62 |
+| `7fa99e4` | 9.0 | 24.6 | 79 | 37.4 | 1 | 2.1 | 32 |
+
+No run had a violation or a failed bystander write. The erasure's time and the median are back at the release's. Other writes' p99 meanwhile is
+still a little above the release's 24 to 27 ms, though the two were not run in turn. CPU for a write is about 7% higher in the quiet runs than
+without the change, and that was not explained.

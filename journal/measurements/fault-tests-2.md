@@ -62,6 +62,16 @@ found 447,436 rows, and all were on the primary afterwards, unchanged, unless th
 In run 6 the erasures completed and the second client got no wrong answer. The bench was stopped after 11 minutes of looking up its
 550,000 subjects, before its check. Whether that step has become slower is not known.
 
+### Once more, on `f82966b`
+
+Someone else repeated a run on five 8-core servers and a client, with TLS: `deployed-crowded`, seed 52001, 150 s at 30,000 writes/s, purging
+every 25 s. E lost power; then `ledger-1` got an old disk, and an authority node and a replica empty ones; then all five lost power. Its
+14,630,271 events had no violation, failed bystander write or unfinished erasure, and each of 103,300 refusals had its audit event. The longest
+bystander wait was 1.5 s.
+
+`backup` and `accept-loss` now exit with 5, after 48 s, when their node's machine goes silent. A `backup` whose node was paused for over a
+minute failed with an error that had no text. The cause was not found, and asking again worked.
+
 ## The small cluster
 
 | Run | Commit | Faults | Result |

@@ -265,8 +265,10 @@ public final class HttpApi {
       if (call.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST) {
         return call.getInputStream();
       }
+      String detail = json(call.getErrorStream()).path("detail").asText();
       throw Failure.ofHttp(
-          call.getResponseCode(), json(call.getErrorStream()).path("detail").asText());
+          call.getResponseCode(),
+          detail.isEmpty() ? node.name() + " answered " + call.getResponseCode() : detail);
     } catch (IOException e) {
       throw unreachable(node, e);
     }
