@@ -5,9 +5,8 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.core.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** A throw-away PostgreSQL server on loopback, with the database {@code bank}. */
@@ -30,8 +28,6 @@ public final class TestServer implements AutoCloseable {
   private static final Path VERSIONS =
       Path.of(System.getProperty("postgres.versions", "/usr/lib/postgresql"));
   private static final boolean ROOT = System.getProperty("user.name").equals("root");
-  private static final int FIRST_PORT = Integer.getInteger("postgres.firstPort", 21_700);
-  private static final int PORTS = 100;
 
   private final Path programs;
   private final Path folder;
@@ -41,7 +37,7 @@ public final class TestServer implements AutoCloseable {
     this.programs = programs;
     // The server's user may not be allowed into this JVM's own temporary folder.
     folder = Files.createTempDirectory(Path.of("/tmp"), "postgres");
-    port = freePort();
+    port = TestPorts.reserve();
     if (ROOT) {
       Files.setOwner(
           folder,
@@ -100,17 +96,6 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
-  private static int freePort() {
-    while (true) {
-      int port = FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS);
-      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return probe.getLocalPort();
-      } catch (IOException taken) {
-        // Another port will do.
-      }
-    }
-  }
-
   public Path data() {
     return folder.resolve("data");
   }
@@ -151,7 +136,12 @@ public final class TestServer implements AutoCloseable {
   }
 
   public void boot() throws IOException {
-    run("pg_ctl", "-D", "data", "-l", "log", "start");
+    try {
+      run("pg_ctl", "-D", "data", "-l", "log", "start");
+    } catch (IOException e) {
+      throw new IOException(
+          "The server did not start: " + Files.readString(folder.resolve("log")), e);
+    }
   }
 
   /** Stops it with no checkpoint, so that it must recover as after a crash. */

@@ -6,10 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.core.TestPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,9 +19,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
-/**
- * A throw-away real server. REDIS_SERVER names its program, and REDIS_PORT the first port to try.
- */
+/** A throw-away real server. REDIS_SERVER names its program. */
 public final class TestRedis implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
 
@@ -36,7 +32,7 @@ public final class TestRedis implements AutoCloseable {
   public TestRedis(Path folder, boolean appendOnly) throws IOException {
     this.folder = folder;
     this.appendOnly = appendOnly;
-    port = port();
+    port = TestPorts.reserve();
     Files.createDirectories(data());
     process = boot(appendOnly);
   }
@@ -143,17 +139,6 @@ public final class TestRedis implements AutoCloseable {
         .pollInterval(Duration.ofMillis(10))
         .ignoreExceptions()
         .until(() -> raw(Jedis::info), info -> Stream.of(lines).allMatch(info::contains));
-  }
-
-  private static int port() throws IOException {
-    int wanted = Integer.parseInt(Objects.requireNonNullElse(System.getenv("REDIS_PORT"), "0"));
-    for (; ; wanted++) {
-      try (ServerSocket socket = new ServerSocket(wanted, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException taken) {
-        // The next may be free.
-      }
-    }
   }
 
   private static Optional<Path> program() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
@@ -16,8 +17,6 @@ import dev.cenotaph.protocol.config.Tls;
 import dev.cenotaph.protocol.rpc.Servers;
 import io.grpc.Server;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -38,18 +36,12 @@ final class Cluster implements AutoCloseable {
   static final String STORE_NODE = "store-0";
   private static final int PATIENCE_S = 90;
 
-  // Below the range that the system hands to outgoing connections, which could take the port of a
-  // member while it is down.
-  private static final int FIRST_PORT = Integer.getInteger("authority.firstPort", 21_000);
-  private static final int PORTS = 500;
-
   private record Node(Replication replication, Server rpc, ListMachine fence, ListMachine audit) {}
 
   private final Path root;
   private final ClusterMap map;
   private final List<Grant> grants = new ArrayList<>();
   private final Map<Integer, Node> running = new ConcurrentHashMap<>();
-  private int nextPort = ThreadLocalRandom.current().nextInt(PORTS);
   SnapshotInterval snapshots = SnapshotInterval.DEFAULT;
   Function<String, Tls> tls = name -> null;
 
@@ -68,16 +60,8 @@ final class Cluster implements AutoCloseable {
         "authority-" + member, null, member, "", freeAddress(), raft, disk(member).toString(), "");
   }
 
-  private String freeAddress() {
-    for (int tries = 0; tries < PORTS; tries++) {
-      int port = FIRST_PORT + nextPort++ % PORTS;
-      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return "127.0.0.1:" + probe.getLocalPort();
-      } catch (IOException inUse) {
-        // Try the next.
-      }
-    }
-    throw new IllegalStateException("No port is free");
+  private static String freeAddress() {
+    return "127.0.0.1:" + TestPorts.reserve();
   }
 
   NodeConfig config(String name) {
