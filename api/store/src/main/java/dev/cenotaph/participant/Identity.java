@@ -6,8 +6,13 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.Objects;
 
-/** Which node this is: shard number {@code shard} of a store that is sharded by subject. */
-public record Identity(String clusterId, StoreSpec store, int shard) {
+/** Which copy this is: the one of shard number {@code shard} that the named node holds. */
+public record Identity(String clusterId, StoreSpec store, int shard, String node) {
+  /** The copy on the node whose number is the shard's. */
+  public Identity(String clusterId, StoreSpec store, int shard) {
+    this(clusterId, store, shard, store.nodeName(shard));
+  }
+
   /** Throws {@link IllegalArgumentException} if the node's name and shard disagree. */
   public static Identity of(NodeConfig config) {
     String store = Objects.requireNonNull(config.self().store(), "Not a store node");
@@ -24,10 +29,6 @@ public record Identity(String clusterId, StoreSpec store, int shard) {
         store,
         spec.shards());
     return new Identity(config.cluster().id(), spec, shard);
-  }
-
-  public String node() {
-    return store.nodeName(shard);
   }
 
   public boolean owns(String subject) {

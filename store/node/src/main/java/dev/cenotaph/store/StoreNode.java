@@ -89,7 +89,7 @@ public final class StoreNode implements Store, Closeable {
   @Override
   public void write(List<Write> writes, Outcomes outcomes) {
     if (!writes.isEmpty()) {
-      role.write(writes, outcomes);
+      role.writer().write(writes, outcomes);
     }
   }
 

@@ -2,15 +2,21 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import dev.cenotaph.protocol.ShardMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One store. Its nodes are named {@code NAME-0}, {@code NAME-1} and so on, one for each shard.
+ * One store. Its nodes are named {@code NAME-0}, {@code NAME-1} and so on.
  *
  * @param primary the store that this one replicates, if it is a replica
  * @param lease null for the default, in which every request waits for a barrier
+ * @param copies of each shard: 1 or 3, and 0 for 1
+ * @param nodes 0 for as many as it has shards or copies, whichever is more
  */
 public record StoreSpec(
     String name,
@@ -18,7 +24,34 @@ public record StoreSpec(
     int shards,
     @Nullable String primary,
     @Nullable Lease lease,
-    Schedule schedule) {
+    Schedule schedule,
+    @JsonInclude(value = Include.CUSTOM, valueFilter = One.class) int copies,
+    @JsonInclude(Include.NON_DEFAULT) int nodes) {
+  public static final int REPLICATED = 3;
+
+  /** Leaves one copy out of the JSON, which the client of 0.1.0 can then still read. */
+  static final class One {
+    @Override
+    public boolean equals(@Nullable Object value) {
+      return Integer.valueOf(1).equals(value);
+    }
+
+    @Override
+    public int hashCode() {
+      return 1;
+    }
+  }
+
+  public StoreSpec(
+      String name,
+      StoreKind kind,
+      int shards,
+      @Nullable String primary,
+      @Nullable Lease lease,
+      Schedule schedule) {
+    this(name, kind, shards, primary, lease, schedule, 1, 0);
+  }
+
   public StoreSpec(String name, StoreKind kind, int shards, @Nullable String primary) {
     this(name, kind, shards, primary, null);
   }
@@ -37,6 +70,24 @@ public record StoreSpec(
     checkArgument(kind != null, "store %s needs a kind", name);
     checkArgument(shards >= 1, "store %s needs at least one shard", name);
     schedule = Objects.requireNonNullElse(schedule, Schedule.DEFAULT);
+    copies = copies == 0 ? 1 : copies;
+    checkArgument(
+        copies == 1 || copies == REPLICATED,
+        "store %s may have 1 or 3 copies, not %s",
+        name,
+        copies);
+    checkArgument(
+        copies == 1 || (primary == null && kind != StoreKind.EXTERNAL),
+        "store %s is a replica or external, so it has one copy",
+        name);
+    checkArgument(
+        nodes == 0 || (nodes >= copies && nodes <= shards * copies),
+        "store %s needs %s to %s nodes, not %s",
+        name,
+        copies,
+        shards * copies,
+        nodes);
+    nodes = nodes == Math.max(shards, copies) ? 0 : nodes;
   }
 
   public static boolean isName(String text) {
@@ -44,11 +95,35 @@ public record StoreSpec(
   }
 
   public StoreSpec with(@Nullable Lease chosen) {
-    return new StoreSpec(name, kind, shards, primary, chosen, schedule);
+    return new StoreSpec(name, kind, shards, primary, chosen, schedule, copies, nodes);
   }
 
   public StoreSpec on(Schedule chosen) {
-    return new StoreSpec(name, kind, shards, primary, lease, chosen);
+    return new StoreSpec(name, kind, shards, primary, lease, chosen, copies, nodes);
+  }
+
+  public StoreSpec withCopies(int newCopies, int newNodes) {
+    return new StoreSpec(name, kind, shards, primary, lease, schedule, newCopies, newNodes);
+  }
+
+  public int nodeCount() {
+    return nodes == 0 ? Math.max(shards, copies) : nodes;
+  }
+
+  /**
+   * The numbers of the nodes that hold a shard, beginning with the one that first leads it. Raising
+   * the copies, with no fewer nodes than shards, leaves each shard's first copy where it is.
+   */
+  public List<Integer> nodesOf(int shard) {
+    int count = nodeCount();
+    // The step is just large enough for the last shard's last copy to reach the last node.
+    int step = Math.max(1, (count - shards + 1) / 2);
+    return IntStream.range(0, copies).mapToObj(copy -> (shard + copy * step) % count).toList();
+  }
+
+  /** The shards of which a node holds a copy, in order. */
+  public List<Integer> shardsOn(int node) {
+    return IntStream.range(0, shards).filter(s -> nodesOf(s).contains(node)).boxed().toList();
   }
 
   /**
@@ -58,7 +133,7 @@ public record StoreSpec(
     return new ShardMap(shards);
   }
 
-  public String nodeName(int shard) {
-    return name + "-" + shard;
+  public String nodeName(int number) {
+    return name + "-" + number;
   }
 }

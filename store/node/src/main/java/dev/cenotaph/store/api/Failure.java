@@ -63,11 +63,11 @@ enum Failure {
     Failure failure =
         switch (why.getCause()) {
           case OVERLOADED -> OVERLOADED;
-          case WRONG_SHARD -> WRONG_SHARD;
+          case WRONG_SHARD, NOT_PRIMARY -> WRONG_SHARD;
           case READ_ONLY -> READ_ONLY;
           case TOO_LARGE -> TOO_LARGE;
           case INVALID -> INVALID;
-          case CAUSE_UNSPECIFIED, UNRECOGNIZED -> INTERNAL;
+          case OUTCOME_UNKNOWN, CAUSE_UNSPECIFIED, UNRECOGNIZED -> INTERNAL;
         };
     return failure.problem(why.getDetail());
   }

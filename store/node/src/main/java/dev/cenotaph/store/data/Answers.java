@@ -20,6 +20,10 @@ public record Answers(Outcomes outcomes) {
     outcomes.turnedAway(writes, TurnedAway.newBuilder().setCause(cause).setDetail(detail).build());
   }
 
+  public void notPrimary(List<Write> writes) {
+    turnAway(writes, TurnedAway.Cause.NOT_PRIMARY, "This node is not the shard's primary");
+  }
+
   private void discard(Write write) {
     if (write.value() instanceof Value.InFile staged) {
       // The caller may be the gate's loop, which must not wait for the disk.

@@ -1,10 +1,9 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
+import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.StoreStatus;
-import dev.cenotaph.store.Write;
 import io.grpc.BindableService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +19,18 @@ public interface NodeRole extends Closeable {
   /** Why the node cannot serve until an operator acts, if that is so. */
   @Nullable String loss();
 
-  void write(List<Write> writes, Outcomes outcomes);
+  ShardWriter writer();
+
+  /**
+   * Completes if no other copy can have confirmed a write before this call, and otherwise fails
+   * with {@link dev.cenotaph.store.replication.NotPrimaryException}. Every read but a count, and
+   * every hand-out of jobs, waits for it. It runs beside the barrier, and any thread may complete
+   * it.
+   */
+  CompletableFuture<Void> confirmPrimary();
+
+  /** The node that leads the shard as far as this one knows, or null if none does. */
+  @Nullable String primary();
 
   CompletableFuture<List<Long>> ack(List<Long> jobIds);
 

@@ -20,4 +20,12 @@ public interface Append {
    * @param applied completes once the engine holds them
    */
   void synced(CompletableFuture<Void> applied);
+
+  /**
+   * Reports instead that the copy no longer leads, so the records will not reach the engine this
+   * way. Any thread may call it.
+   *
+   * @param logged whether some of them are in a log, from which a later primary may yet apply them
+   */
+  void abandoned(boolean logged);
 }

@@ -5,6 +5,7 @@ import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.store.log.Append;
 import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.NotPrimaryException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,12 @@ final class Acks {
     public void synced(CompletableFuture<Void> applied) {
       durable.complete(null);
       applied.thenRun(() -> room.release(size()));
+    }
+
+    @Override
+    public void abandoned(boolean logged) {
+      durable.completeExceptionally(new NotPrimaryException());
+      room.release(size());
     }
   }
 }

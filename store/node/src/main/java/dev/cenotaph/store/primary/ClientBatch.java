@@ -68,5 +68,16 @@ public record ClientBatch(List<Write> writes, Answers answers, WriteLog log)
       answers.outcomes().accepted(writes);
       applied.thenRun(() -> stored.complete(null));
     }
+
+    @Override
+    public void abandoned(boolean logged) {
+      if (logged) {
+        answers.turnAway(
+            writes, TurnedAway.Cause.OUTCOME_UNKNOWN, "This node has ceased to be the primary");
+      } else {
+        answers.notPrimary(writes);
+      }
+      stored.complete(null);
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
+import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
@@ -62,7 +63,21 @@ public final class Replica implements NodeRole {
   }
 
   @Override
-  public void write(List<Write> writes, Outcomes outcomes) {
+  public CompletableFuture<Void> confirmPrimary() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public String primary() {
+    return parts.identity().node();
+  }
+
+  @Override
+  public ShardWriter writer() {
+    return this::write;
+  }
+
+  private void write(List<Write> writes, Outcomes outcomes) {
     new Answers(outcomes).turnAway(writes, TurnedAway.Cause.READ_ONLY, readOnly());
   }
 

@@ -56,6 +56,11 @@ class WriteLogTest {
     public void synced(CompletableFuture<Void> applied) {
       durable.complete(null);
     }
+
+    @Override
+    public void abandoned(boolean logged) {
+      durable.cancel(false);
+    }
   }
 
   @BeforeEach

@@ -1,0 +1,13 @@
+package dev.cenotaph.store;
+
+import java.util.List;
+
+/**
+ * Takes one shard's writes, for as long as the copy that gave it out stays primary. After that it
+ * turns every write away, even if the copy leads again. So a stream that keeps one writer never has
+ * a later write stored ahead of an earlier one that its client must send again.
+ */
+public interface ShardWriter {
+  /** As {@link Store#write}. */
+  void write(List<Write> writes, Outcomes outcomes);
+}
