@@ -23,6 +23,9 @@ public final class Jvm {
 
   private static final long MIN_HEAP_MIB = 256;
 
+  /** The part of the heaps that goes to a node with one copy, which the two limits are for. */
+  private static final int SHARES_OF_A_NODE = 4;
+
   /** The JVM and Netty size their thread pools by the cores that they see. */
   private static final int MAX_CORES_SEEN = 4;
 
@@ -80,8 +83,7 @@ public final class Jvm {
     int networkThreads = networkThreads(layout, node, cores);
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    // A third of the machine is left for native memory and the page cache.
-    long heapMib = Longs.constrainToRange(memoryMib * 2 / 3 / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    long heapMib = heapMib(layout, node, memoryMib);
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -106,6 +108,26 @@ public final class Jvm {
       options.addAll(BRIEF_COMPILING);
     }
     return options;
+  }
+
+  /** A third of the machine is left for native memory and the page cache. */
+  static long heapMib(Layout layout, String node, long memoryMib) {
+    long shares = shares(layout, node);
+    long allShares = layout.nodes().stream().mapToLong(other -> shares(layout, other)).sum();
+    return Longs.constrainToRange(
+        memoryMib * 2 / 3 * shares / allShares,
+        MIN_HEAP_MIB * shares / SHARES_OF_A_NODE,
+        MAX_HEAP_MIB * shares / SHARES_OF_A_NODE);
+  }
+
+  /** Each further copy brings its own buffers, and in some engines an index on the heap. */
+  private static long shares(Layout layout, String node) {
+    NodeSpec spec = layout.spec(node);
+    if (spec.store() == null) {
+      return SHARES_OF_A_NODE;
+    }
+    int further = layout.cluster().map().store(spec.store()).shardsOn(spec.shard()).size() - 1;
+    return SHARES_OF_A_NODE + (long) further * (indexesOnHeap(layout, node) ? 2 : 1);
   }
 
   /**

@@ -22,15 +22,17 @@ final class Relays {
 
   Relays(Topology topology, List<Host> hosts) {
     this.hosts = hosts;
-    byDefault = topology.stores().stream().mapToInt(StoreSpec::shards).sum() > MOST_NODES_WITHOUT;
+    byDefault =
+        topology.stores().stream().mapToInt(StoreSpec::nodeCount).sum() > MOST_NODES_WITHOUT;
     candidates =
         topology.stores().stream()
             .filter(store -> store.kind() != StoreKind.EXTERNAL)
             .flatMap(
                 store ->
-                    IntStream.range(0, store.shards())
+                    IntStream.range(0, store.nodeCount())
                         .mapToObj(
-                            shard -> new PlannedNode(store.nodeName(shard), store.name(), shard)))
+                            number ->
+                                new PlannedNode(store.nodeName(number), store.name(), number)))
             .toList();
     hosts.stream().map(Host::relay).filter(Objects::nonNull).distinct().forEach(this::check);
   }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,15 +50,30 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
     return standard(DEFAULT_AUTHORITY_NODES, Map.of());
   }
 
-  /** The 14 standard stores. Those in {@code shards}, and their replicas, have that many nodes. */
+  /** The 14 standard stores. Those in {@code shards}, and their replicas, have that many shards. */
   public static Topology standard(int authorityNodes, Map<String, Integer> shards) {
-    return new TopologyFile(authorityNodes, null, shards, null, null, null).resolve();
+    return TopologyFile.of(authorityNodes, null, shards, null).resolve();
+  }
+
+  /** The same stores, with this many copies of each shard in all that may have several. */
+  public Topology withCopies(int copies) {
+    return changing(store -> store.mayHaveCopies() ? store.withCopies(copies, 0) : store);
+  }
+
+  /** The same stores, with this many copies of each shard in one of them. */
+  public Topology withCopies(String name, int copies) {
+    checkArgument(
+        stores.stream().anyMatch(store -> store.name().equals(name)), "No store is named %s", name);
+    return changing(store -> store.name().equals(name) ? store.withCopies(copies, 0) : store);
   }
 
   /** The same stores, each with this lease. */
   public Topology withLease(Lease lease) {
-    return new Topology(
-        authorityNodes, stores.stream().map(store -> store.with(lease)).toList(), standbys);
+    return changing(store -> store.with(lease));
+  }
+
+  Topology changing(UnaryOperator<StoreSpec> change) {
+    return new Topology(authorityNodes, stores.stream().map(change).toList(), standbys);
   }
 
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
@@ -70,37 +86,30 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
       String name, @Nullable StoreKind kind, int shards, @Nullable StoreSpec primary) {
     TopologyFile file =
         primary == null
-            ? new TopologyFile(
-                null,
-                List.of(new TopologyFile.Store(name, kind, null)),
-                Map.of(name, shards),
-                null,
-                null,
-                null)
-            : new TopologyFile(
+            ? TopologyFile.of(
+                null, List.of(new TopologyFile.Store(name, kind, null)), Map.of(name, shards), null)
+            : TopologyFile.of(
                 null,
                 List.of(
                     new TopologyFile.Store(name, kind, primary.name()),
                     new TopologyFile.Store(primary.name(), primary.kind(), primary.primary())),
                 Map.of(primary.name(), primary.shards()),
-                null,
-                Map.of(primary.name(), primary.schedule()),
-                null);
+                Map.of(primary.name(), primary.schedule()));
     return file.resolve().stores().get(0);
   }
 
-  /** Every node, the authority's first, and a store's in shard order. */
+  /** Every node, the authority's first, and a store's by number. */
   List<PlannedNode> places() {
     List<PlannedNode> places = new ArrayList<>();
     for (int i = 0; i < authorityNodes; i++) {
       places.add(new PlannedNode("authority-" + i, null, i));
     }
     for (StoreSpec store : stores) {
-      for (int shard = 0; shard < store.shards(); shard++) {
-        places.add(new PlannedNode(store.nodeName(shard), store.name(), shard));
+      for (int number = 0; number < store.nodeCount(); number++) {
+        places.add(new PlannedNode(store.nodeName(number), store.name(), number));
         if (standbys.contains(store.name())) {
           places.add(
-              new PlannedNode(NodeSpec.standbyName(store.nodeName(shard)), store.name(), shard));
+              new PlannedNode(NodeSpec.standbyName(store.nodeName(number)), store.name(), number));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.Schedule;
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A topology as people write it: every field is optional, and a replica takes after its primary.
+ *
+ * @param copies one number for every store that may have several, or a map from store to number
  */
 record TopologyFile(
     @Nullable Integer authorityNodes,
     @Nullable List<Store> stores,
     @Nullable Map<String, Integer> shards,
+    @Nullable JsonNode copies,
+    @Nullable Map<String, Integer> nodes,
     @Nullable Map<String, Lease> leases,
     @Nullable Map<String, Schedule> schedules,
     @Nullable List<Host> hosts) {
@@ -59,6 +64,14 @@ record TopologyFile(
           new Store("documents-replica", null, "documents"),
           new Store("warehouse-replica", null, "warehouse"));
 
+  static TopologyFile of(
+      @Nullable Integer authorityNodes,
+      @Nullable List<Store> stores,
+      Map<String, Integer> shards,
+      @Nullable Map<String, Schedule> schedules) {
+    return new TopologyFile(authorityNodes, stores, shards, null, null, null, schedules, null);
+  }
+
   static <T> T read(Path file, Function<TopologyFile, T> meaning) {
     TopologyFile written = Json.read(file, TopologyFile.class);
     try {
@@ -92,6 +105,14 @@ record TopologyFile(
                   name,
                   MAX_SHARDS,
                   count);
+            });
+    checkCopies();
+    nodeCounts()
+        .forEach(
+            (name, count) -> {
+              named(name, "nodes");
+              checkArgument(
+                  count != null && count >= 1, "nodes.%s must be at least 1, not %s", name, count);
             });
     chosenLeases().keySet().forEach(name -> named(name, "leases"));
     chosenSchedules().keySet().forEach(name -> named(name, "schedules"));
@@ -130,8 +151,51 @@ record TopologyFile(
         name,
         source.name());
     Schedule inherited = chosenSchedules().getOrDefault(source.name(), Schedule.DEFAULT);
-    return new StoreSpec(
-        name, kind, count, store.primary(), lease, chosenSchedules().getOrDefault(name, inherited));
+    StoreSpec spec =
+        new StoreSpec(
+            name,
+            kind,
+            count,
+            store.primary(),
+            lease,
+            chosenSchedules().getOrDefault(name, inherited));
+    return spec.withCopies(copiesOf(spec), nodeCounts().getOrDefault(name, 0));
+  }
+
+  private int copiesOf(StoreSpec store) {
+    if (copies == null || (copies.isInt() && !store.mayHaveCopies())) {
+      return 1;
+    }
+    return (copies.isInt() ? copies : copies.path(store.name())).asInt(1);
+  }
+
+  private void checkCopies() {
+    if (copies == null || copies.isNull()) {
+      return;
+    }
+    checkArgument(
+        copies.isObject() || isCopies(copies),
+        "copies must be 1, 3, or a map from a store's name to one of those, not %s",
+        copies);
+    copies
+        .properties()
+        .forEach(
+            entry -> {
+              named(entry.getKey(), "copies");
+              checkArgument(
+                  isCopies(entry.getValue()),
+                  "copies.%s must be 1 or 3, not %s",
+                  entry.getKey(),
+                  entry.getValue());
+            });
+  }
+
+  private static boolean isCopies(JsonNode value) {
+    return value.isInt() && (value.intValue() == 1 || value.intValue() == StoreSpec.REPLICATED);
+  }
+
+  private Map<String, Integer> nodeCounts() {
+    return requireNonNullElse(nodes, Map.of());
   }
 
   private Store named(String name, String by) {

@@ -37,6 +37,26 @@ class TopologyTest {
             new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null));
   }
 
+  @Test
+  void oneNumberOfCopiesIsForEveryStoreThatMayHaveSeveral() throws IOException {
+    Topology topology = read("{`copies`: 3}");
+    assertThat(topology).isEqualTo(Topology.standard().withCopies(3));
+    assertThat(topology.stores())
+        .allMatch(store -> store.copies() == (store.primary() == null ? 3 : 1));
+    assertThat(Ports.needed(topology)).isEqualTo(57 + 20 * Ports.PER_STORE_NODE);
+  }
+
+  @Test
+  void copiesAndNodesMayBeChosenForEachStore() throws IOException {
+    Topology topology =
+        read("{`shards`: {`ledger`: 8}, `copies`: {`ledger`: 3}, `nodes`: {`ledger`: 4}}");
+    assertThat(topology.places())
+        .filteredOn(node -> "ledger".equals(node.store()))
+        .extracting(PlannedNode::name)
+        .containsExactly("ledger-0", "ledger-1", "ledger-2", "ledger-3");
+    assertThat(topology.stores()).filteredOn(store -> store.copies() == 3).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -48,6 +68,15 @@ class TopologyTest {
       {`shards`: {`ledger`: 0}}                       | shards.ledger must be 1 to
       {`shards`: {`ledger`: null}}                    | shards.ledger must be 1 to
       {`shards`: {`ledger-replica-a`: 2}}             | number of shards of ledger
+      {`copies`: 2}                                   | copies must be 1, 3, or a map
+      {`copies`: `3`}                                 | copies must be 1, 3, or a map
+      {`copies`: [3]}                                 | copies must be 1, 3, or a map
+      {`copies`: {`ledger`: 0}}                       | copies.ledger must be 1 or 3
+      {`copies`: {`legder`: 3}}                       | legder
+      {`copies`: {`ledger-replica-a`: 3}}             | so it has one copy
+      {`nodes`: {`ledger`: 0}}                        | nodes.ledger must be at least 1
+      {`nodes`: {`legder`: 1}}                        | legder
+      {`copies`: 3, `nodes`: {`ledger`: 2}}           | needs 3 to 3 nodes, not 2
       {`stores`: []}                                  | at least one store
       {`stores`: [null]}                              | holds a null
       {`stores`: [{`kind`: `blob`}]}                  | needs a name

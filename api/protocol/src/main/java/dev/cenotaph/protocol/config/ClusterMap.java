@@ -2,15 +2,21 @@ package dev.cenotaph.protocol.config;
 
 import java.util.List;
 
-/** The stores and nodes of a cluster. It holds no secret. Nodes are listed in shard order. */
+/** The stores and nodes of a cluster. It holds no secret. A store's nodes are listed by number. */
 public record ClusterMap(String id, List<StoreSpec> stores, List<NodeSpec> nodes) {
   public List<NodeSpec> authority() {
     return nodes.stream().filter(node -> node.store() == null).toList();
   }
 
-  /** One for each shard, so no standby. */
+  /** A store's nodes by number, with no standby. */
   public List<NodeSpec> nodesOf(String store) {
     return nodes.stream().filter(node -> store.equals(node.store()) && !node.standby()).toList();
+  }
+
+  /** The nodes that hold a copy of the shard, beginning with the one that first leads it. */
+  public List<NodeSpec> copiesOf(String store, int shard) {
+    StoreSpec spec = store(store);
+    return spec.nodesOf(shard).stream().map(number -> node(spec.nodeName(number))).toList();
   }
 
   /** The node, and then its standby if it has one. */

@@ -9,8 +9,8 @@ import java.util.List;
 /**
  * What the authority is told of a store that joins a running cluster.
  *
- * @param nodes in shard order, with any standby somewhere after its node
- * @param grants one for each shard, in order
+ * @param nodes by number, with any standby somewhere after its node
+ * @param grants one for each node, in order
  */
 public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants) {
   private static final int MAX_SHARDS = 1000;
@@ -23,13 +23,14 @@ public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants
         nodes.stream().allMatch(node -> node != null && node.name() != null), "a node has no name");
     List<NodeSpec> firsts = nodes.stream().filter(node -> !node.standby()).toList();
     checkArgument(
-        firsts.size() == spec.shards() && grants.size() == spec.shards(),
-        "each shard needs one node and one grant");
+        firsts.size() == spec.nodeCount() && grants.size() == spec.nodeCount(),
+        "the store needs %s nodes, and a grant for each",
+        spec.nodeCount());
     nodes.forEach(node -> check(spec, node));
-    for (int shard = 0; shard < spec.shards(); shard++) {
-      String name = spec.nodeName(shard);
-      checkArgument(name.equals(firsts.get(shard).name()), "node %s must be %s", shard, name);
-      Grant grant = grants.get(shard);
+    for (int number = 0; number < spec.nodeCount(); number++) {
+      String name = spec.nodeName(number);
+      checkArgument(name.equals(firsts.get(number).name()), "node %s must be %s", number, name);
+      Grant grant = grants.get(number);
       checkArgument(
           grant != null
               && name.equals(grant.name())
@@ -37,7 +38,7 @@ public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants
               && grant.tokenSha256() != null
               && grant.tokenSha256().matches("[0-9a-f]{64}"),
           "grant %s must be for the node %s, with its token's SHA-256 in hex",
-          shard,
+          number,
           name);
     }
   }
@@ -45,11 +46,11 @@ public record StoreJoin(StoreSpec spec, List<NodeSpec> nodes, List<Grant> grants
   private static void check(StoreSpec spec, NodeSpec node) {
     checkArgument(
         spec.name().equals(node.store())
-            && node.shard() < spec.shards()
+            && node.shard() < spec.nodeCount()
             && node.identity().equals(spec.nodeName(node.shard()))
             && node.rpc() != null
             && HostAndPort.fromString(node.rpc()).hasPort(),
-        "node %s must be a shard of %s, with the host and port of its gRPC API",
+        "node %s must be a node of %s, with the host and port of its gRPC API",
         node.name(),
         spec.name());
     checkArgument(

@@ -77,8 +77,8 @@ public record StoreSpec(
         name,
         copies);
     checkArgument(
-        copies == 1 || (primary == null && kind != StoreKind.EXTERNAL),
-        "store %s is a replica or external, so it has one copy",
+        mayHaveCopies(kind, primary) || (copies == 1 && (nodes == 0 || nodes == shards)),
+        "store %s is a replica or external, so it has one copy, and one node for each shard",
         name);
     checkArgument(
         nodes == 0 || (nodes >= copies && nodes <= shards * copies),
@@ -92,6 +92,15 @@ public record StoreSpec(
 
   public static boolean isName(String text) {
     return text.matches("[a-z][a-z0-9-]{0,47}") && !text.equals("authority");
+  }
+
+  private static boolean mayHaveCopies(StoreKind kind, @Nullable String primary) {
+    return primary == null && kind != StoreKind.EXTERNAL;
+  }
+
+  /** Whether the store can have three copies, which a replica and an external store cannot. */
+  public boolean mayHaveCopies() {
+    return mayHaveCopies(kind, primary);
   }
 
   public StoreSpec with(@Nullable Lease chosen) {

@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
       "On one machine, this lays the store out and starts it. For a cluster from \"cenotaph init\", add the store to the topology and run init again first."
     },
     footer = {
-      "  cenotaph store add notes --kind key-value --shards 2 --dir run",
+      "  cenotaph store add notes --kind key-value --shards 2 --copies 3 --dir run",
       "  cenotaph store add notes-copy --primary notes --dir run",
       "  cenotaph store add cache --kind external --standby --dir run",
       "  cenotaph store add notes --dir production"
@@ -40,6 +40,15 @@ final class AddStoreCommand extends StoreCommands.OneStore {
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 1.")
   int shards = 1;
+
+  @Option(names = "--copies", paramLabel = "N", description = "Of each shard: 1 or 3. Default: 1.")
+  @Nullable Integer copies;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Default: as many as it has shards or copies, whichever is more.")
+  @Nullable Integer nodeCount;
 
   @Option(
       names = "--primary",
@@ -87,6 +96,14 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           "%s exists, with another kind, primary or number of shards",
           store);
     }
+    if (!isNew) {
+      StoreSpec laidOut = map.store(store);
+      checkArgument(
+          (copies == null || copies == laidOut.copies())
+              && (nodeCount == null || nodeCount == laidOut.nodeCount()),
+          "%s exists, with another number of copies or nodes",
+          store);
+    }
     boolean gainsStandby =
         standby && map.nodes().stream().noneMatch(n -> n.standby() && store.equals(n.store()));
     if (gainsStandby) {
@@ -110,7 +127,11 @@ final class AddStoreCommand extends StoreCommands.OneStore {
         kind == null || kind.matches("key-value|append-log|blob|search|queue|external"),
         "--kind is key-value, append-log, blob, search, queue or external");
     StoreKind parsed = kind == null ? null : Json.MAPPER.convertValue(kind, StoreKind.class);
-    return Topology.describe(store, parsed, shards, primary == null ? null : map.store(primary));
+    checkArgument(copies == null || copies > 0, "--copies is 1 or 3");
+    checkArgument(nodeCount == null || nodeCount > 0, "--nodes is at least 1");
+    return Topology.describe(store, parsed, shards, primary == null ? null : map.store(primary))
+        .withCopies(
+            Objects.requireNonNullElse(copies, 1), Objects.requireNonNullElse(nodeCount, 0));
   }
 
   private String start() throws IOException {
