@@ -32,7 +32,7 @@ final class ShardWorker {
   private final Workers.Handler handler;
   private final int slots;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-  private final Deque<Long> toAck = new ArrayDeque<>();
+  private final Deque<Job> toAck = new ArrayDeque<>();
   private final CallPacer takes = new CallPacer(Duration.ofMillis(15));
   private final CallPacer acknowledgements = new CallPacer(Duration.ofMillis(25));
   private final FailureLog failures;
@@ -61,7 +61,7 @@ final class ShardWorker {
   /** Makes whichever calls are now due. */
   void advance() {
     int room = 0;
-    List<Long> acks = new ArrayList<>();
+    List<Job> acks = new ArrayList<>();
     boolean idle;
     synchronized (this) {
       if (!taking && !stopping && toAck.size() <= slots) {
@@ -145,30 +145,40 @@ final class ShardWorker {
       synchronized (this) {
         running--;
         if (result != Job.Result.FAILED) {
-          toAck.add(job.id());
+          toAck.add(job);
         }
       }
       advance();
     }
   }
 
-  private void ack(List<Long> ids) {
+  private void ack(List<Job> jobs) {
     queue
-        .ack(shard, ids)
+        .ack(shard, jobs.stream().map(Job::id).toList())
         .whenComplete(
             (done, failure) -> {
               // A shard may not know the ids from before a repair. It hands those jobs out again.
               if (failure != null
                   && Status.fromThrowable(failure).getCode() != Status.Code.NOT_FOUND) {
-                recover(failure, () -> ack(ids));
+                recover(failure, () -> ack(jobs));
                 return;
               }
-              if (ids.size() * 2 >= Math.min(slots, Limits.PAGE_ROWS)) {
-                mayAck();
-              } else {
-                acknowledgements.next(this::mayAck);
+              try {
+                if (failure == null) {
+                  jobs.forEach(options.listener()::acknowledged);
+                }
+              } finally {
+                paceAcks(jobs.size());
               }
             });
+  }
+
+  private void paceAcks(int sent) {
+    if (sent * 2 >= Math.min(slots, Limits.PAGE_ROWS)) {
+      mayAck();
+    } else {
+      acknowledgements.next(this::mayAck);
+    }
   }
 
   private void recover(Throwable failure, Runnable retry) {

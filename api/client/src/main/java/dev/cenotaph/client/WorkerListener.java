@@ -16,4 +16,7 @@ public interface WorkerListener {
   default void failed(Job job, Throwable cause) {}
 
   default void finished(Job job, Job.Result result) {}
+
+  /** The queue has durably removed the job, and will never hand it out again. */
+  default void acknowledged(Job job) {}
 }

@@ -32,6 +32,7 @@ class WorkersTest {
   private final FakeCluster cluster = new FakeCluster();
   private final Map<Long, Job.Result> results = new ConcurrentHashMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final List<Long> acknowledged = new CopyOnWriteArrayList<>();
   private FakeRows queue;
   private FakeRows ledger;
   private CenotaphClient client;
@@ -94,6 +95,7 @@ class WorkersTest {
     assertThat(failures).isEmpty();
     assertThat(ledger.writes).hasSize(1);
     assertThat(queue.acked).containsExactly(1L);
+    assertThat(acknowledged).containsExactly(1L);
   }
 
   @Test
@@ -184,6 +186,11 @@ class WorkersTest {
           @Override
           public void failed(Job job, Throwable cause) {
             failures.add(cause);
+          }
+
+          @Override
+          public void acknowledged(Job job) {
+            acknowledged.add(job.id());
           }
 
           @Override
