@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Incarnation;
 import java.util.Objects;
 
 /** Which copy this is: the one of shard number {@code shard} that the named node holds. */
@@ -29,6 +30,16 @@ public record Identity(String clusterId, StoreSpec store, int shard, String node
         store,
         spec.shards());
     return new Identity(config.cluster().id(), spec, shard);
+  }
+
+  /** How the copy names itself to the authority, less the numbers that a start gives it. */
+  public Incarnation.Builder incarnation() {
+    return Incarnation.newBuilder().setNode(node).setShard(shard);
+  }
+
+  /** Whether the node's number is the shard's. Such a copy keeps its files under plain names. */
+  public boolean atHome() {
+    return node.equals(store.nodeName(shard));
   }
 
   public boolean owns(String subject) {

@@ -9,6 +9,8 @@ import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.concurrent.CompletionStage;
@@ -35,6 +37,8 @@ public interface AuthorityLink {
   CompletionStage<StartReply> start(int member, StartRequest request);
 
   CompletionStage<ReceiptReply> confirm(int member, Receipt receipt);
+
+  CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request);
 
   CompletionStage<LogHead> head(int member);
 

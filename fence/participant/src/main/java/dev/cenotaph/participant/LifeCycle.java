@@ -15,6 +15,7 @@ import dev.cenotaph.participant.saga.Reminders;
 import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -53,6 +54,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private final Settings settings;
   private final Environment env;
   private final @Nullable Custody custody;
+  private final long diskId;
   private @Nullable Saga saga;
   private volatile @Nullable Maintenance maintenance;
   private volatile @Nullable String misconfiguration;
@@ -67,6 +69,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     this.settings = settings;
     this.env = env;
     custody = storage.custody();
+    diskId = storage.diskId();
     parts = new Wiring(identity, settings, env, storage, this);
   }
 
@@ -240,6 +243,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     // Whoever is given the log's mark reads the incarnation next, so the status must show it.
     publish();
     parts.logMarks.begin(receipts, record.getCustody());
+    parts.shard.begin(self, record);
     advance();
   }
 
@@ -259,6 +263,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             parts.divergence.judge(parts.fences.position(), record.getHead());
             parts.barrier.rejoin(self(record));
             parts.logMarks.rejoin();
+            parts.shard.begin(self(record), record);
           } else if (standing == Standing.MISCONFIGURED) {
             misconfigured(record);
           }
@@ -271,12 +276,14 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         .setClusterId(identity.clusterId())
         .setNode(identity.node())
         .setShards(identity.store().shards())
+        .setShard(identity.shard())
+        .setDiskId(diskId)
         .setBootId(parts.bootId);
   }
 
   private Incarnation self(StartReply record) {
-    return Incarnation.newBuilder()
-        .setNode(identity.node())
+    return identity
+        .incarnation()
         .setNumber(record.getIncarnation())
         .setEra(record.getEra())
         .setShards(identity.store().shards())
@@ -314,9 +321,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
       condition = now;
       publish();
       if (now == Condition.SERVING || now == Condition.STARTING || now == Condition.QUARANTINED) {
-        LOG.info("{} is {}", identity.node(), now);
+        LOG.info("{} is {}", name(), now);
       } else {
-        LOG.error("{} is {}, and refuses every request", identity.node(), now);
+        LOG.error("{} is {}, and refuses every request", name(), now);
       }
     }
     if (inGoodStanding()) {
@@ -329,6 +336,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (saga != null && parts.barrier.passed() > 0 && inGoodStanding()) {
       saga.advance(parts.barrier.directives());
     }
+  }
+
+  private String name() {
+    return identity.node() + (identity.atHome() ? "" : "'s copy of shard " + identity.shard());
   }
 
   private boolean inGoodStanding() {
@@ -369,6 +380,17 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   @Override
   public void fetched(List<Fence> fresh) {
     requireNonNull(saga).fetched(fresh);
+    parts.shard.fetched();
+  }
+
+  @Override
+  public void heard(ShardState shard) {
+    parts.shard.heard(shard);
+  }
+
+  @Override
+  public long shardVersion() {
+    return parts.shard.state().getVersion();
   }
 
   @Override

@@ -33,6 +33,8 @@ public final class LiveParticipant implements AutoCloseable {
    * @param fenceFolder for the node's copy of the fence log
    * @param spoolFolder for audit events not yet shipped; a restore must leave it alone
    * @param custody null for a store that is neither patrolled nor purged
+   * @param diskId drawn when the copy's folders were first used, so that the authority can tell a
+   *     new disk from the old one; 0 for a store that has no disk of its own
    */
   public record Store(
       Engine engine,
@@ -40,7 +42,18 @@ public final class LiveParticipant implements AutoCloseable {
       Loop engineLoop,
       Path fenceFolder,
       Path spoolFolder,
-      @Nullable Custody custody) {
+      @Nullable Custody custody,
+      long diskId) {
+    public Store(
+        Engine engine,
+        Verifier verifier,
+        Loop engineLoop,
+        Path fenceFolder,
+        Path spoolFolder,
+        @Nullable Custody custody) {
+      this(engine, verifier, engineLoop, fenceFolder, spoolFolder, custody, 0);
+    }
+
     public Store(
         Engine engine, Verifier verifier, Loop engineLoop, Path fenceFolder, Path spoolFolder) {
       this(engine, verifier, engineLoop, fenceFolder, spoolFolder, null);
@@ -60,16 +73,23 @@ public final class LiveParticipant implements AutoCloseable {
 
   /** With {@code standby}, it begins as {@link Participant#standBy} does. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, boolean standby) {
-    this(config, store, metrics, standby, null);
+    this(config, Identity.of(config), store, metrics, standby, null);
   }
 
   /** For a node that already has the store's spool folder open, and that closes it later. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, LiveSpool spool) {
-    this(config, store, metrics, false, spool.shipper());
+    this(config, Identity.of(config), store, metrics, spool);
+  }
+
+  /** For one of a node's copies. They share the spool, and each has a fence folder of its own. */
+  public LiveParticipant(
+      NodeConfig config, Identity identity, Store store, MeterRegistry metrics, LiveSpool spool) {
+    this(config, identity, store, metrics, false, spool.shipper());
   }
 
   private LiveParticipant(
       NodeConfig config,
+      Identity identity,
       Store store,
       MeterRegistry metrics,
       boolean standby,
@@ -86,8 +106,8 @@ public final class LiveParticipant implements AutoCloseable {
             new SecureRandom(),
             metrics,
             sharedSpool);
-    Identity identity = Identity.of(config);
-    var storage = new Participant.Storage(store.engine, store.verifier, store.custody);
+    var storage =
+        new Participant.Storage(store.engine, store.verifier, store.custody, store.diskId);
     participant =
         standby
             ? Participant.standBy(identity, Settings.DEFAULT, env, storage)
@@ -152,7 +172,9 @@ public final class LiveParticipant implements AutoCloseable {
     return participant.condition() == condition ? 1 : 0;
   }
 
+  /** A node's copies add to the same counters and timers, but each needs gauges of its own. */
   private void gauge(String name, Supplier<Number> value) {
-    gauges.add(Gauge.builder(name, value).register(metrics));
+    String shard = String.valueOf(participant.identity().shard());
+    gauges.add(Gauge.builder(name, value).tag("shard", shard).register(metrics));
   }
 }

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.audit.Spool;
@@ -8,6 +10,8 @@ import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.NodeAction;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -120,7 +124,11 @@ public final class LiveSpool implements AutoCloseable {
   }
 
   private static Spool open(NodeConfig config, Path folder) {
-    return new Spool(new FolderDisk(folder), Identity.of(config), System::currentTimeMillis);
+    NodeSpec self = config.self();
+    StoreSpec store = config.cluster().store(requireNonNull(self.store(), "Not a store node"));
+    // The spool uses only the names of the node and its store, which all its copies share.
+    Identity any = new Identity(config.cluster().id(), store, self.shard(), self.identity());
+    return new Spool(new FolderDisk(folder), any, System::currentTimeMillis);
   }
 
   private static RefusalBatch batchOf(NodeAction action) {

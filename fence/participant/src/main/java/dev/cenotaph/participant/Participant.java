@@ -4,7 +4,6 @@ import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
-import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Duration;
@@ -15,9 +14,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One incarnation of a store node: the gate, the saga and the audit trail, around an engine. It
- * touches the world only through its {@link Environment}; {@link LiveParticipant} gives it the real
- * one.
+ * One incarnation of a copy of a shard: the gate, the saga and the audit trail, around an engine.
+ * It touches the world only through its {@link Environment}; {@link LiveParticipant} gives it the
+ * real one.
  *
  * <p>It serves once it has caught up with the authority and the store has called {@link #open}. A
  * store that replaces its data starts a new one.
@@ -32,10 +31,16 @@ public final class Participant {
   /**
    * How the node reaches a store's rows. A store with no custody is never patrolled, and never
    * shown as purged.
+   *
+   * @param diskId as in {@link LiveParticipant.Store}
    */
-  public record Storage(Engine engine, Verifier verifier, @Nullable Custody custody) {}
+  public record Storage(Engine engine, Verifier verifier, @Nullable Custody custody, long diskId) {
+    public Storage(Engine engine, Verifier verifier, @Nullable Custody custody) {
+      this(engine, verifier, custody, 0);
+    }
+  }
 
-  private final String node;
+  private final Identity identity;
   private final LifeCycle life;
   private final Wiring parts;
 
@@ -72,11 +77,11 @@ public final class Participant {
           life.begin();
           then.accept(life);
         });
-    return new Participant(identity.node(), life);
+    return new Participant(identity, life);
   }
 
-  private Participant(String node, LifeCycle life) {
-    this.node = node;
+  private Participant(Identity identity, LifeCycle life) {
+    this.identity = identity;
     this.life = life;
     parts = life.parts;
   }
@@ -106,6 +111,14 @@ public final class Participant {
    */
   public Optional<Duration> silence() {
     return parts.contact.silence();
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public ShardChannel shard() {
+    return parts.shard;
   }
 
   public Gate gate() {
@@ -185,7 +198,8 @@ public final class Participant {
     long from = Math.min(after, head.getPosition());
     long through = Math.min(from + limit, head.getPosition());
     return FenceCopyReply.newBuilder()
-        .setFrom(Incarnation.newBuilder().setNode(node).setNumber(status().incarnation()))
+        .setFrom(identity.incarnation().setNumber(status().incarnation()))
+        .setShard(parts.shard.state())
         .setBootId(parts.bootId)
         .setHead(head)
         .addAllFences(parts.fences.read(from + 1, through))

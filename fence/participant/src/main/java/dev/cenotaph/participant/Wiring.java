@@ -38,6 +38,7 @@ final class Wiring {
   final HeldLease lease;
   final Contact contact;
   final Barrier barrier;
+  final ShardView shard;
   final Relay relay;
   final DivergenceWatch divergence;
   final FencedGate gate;
@@ -81,6 +82,7 @@ final class Wiring {
     contact = new Contact(loop, lease, settings.deadline());
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
     barrier = new Barrier(loop, link, fences, pacer, lease, node);
+    shard = new ShardView(loop, link, calls, fences, barrier, bootId);
     relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
@@ -98,7 +100,7 @@ final class Wiring {
     gate = new FencedGate(loop, settings, admission, pacer, node);
     Worker engineWorker = new Worker(env.engineLoop(), loop);
     ownership = new StoreOwnership(storage.engine(), engineWorker);
-    follower = new FenceFollower(loop, link, fences, identity.node(), contact::heard);
+    follower = new FenceFollower(loop, link, fences, identity, contact::heard);
     Surveyor surveyor = new Surveyor(storage.verifier());
     tools =
         new SweepPass.Tools(

@@ -21,6 +21,9 @@ import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -53,6 +56,8 @@ final class ScriptedAuthority implements AuthorityLink {
   private CleanStop cleanStop = CleanStop.getDefaultInstance();
   final List<Find> finds = new ArrayList<>();
   private Positions doubted = Positions.NONE;
+  ShardState shard = ShardState.newBuilder().setVersion(1).build();
+  final List<CompletableFuture<ShardChangeReply>> shardChanges = new ArrayList<>();
   long incarnation;
   long reported;
   private long era;
@@ -77,6 +82,10 @@ final class ScriptedAuthority implements AuthorityLink {
     recoveredAt = log.position();
     confirmed = Positions.NONE;
     doubted = Positions.range(1, recoveredAt);
+  }
+
+  void announceShard() {
+    listener.accept(BarrierReply.newBuilder().setShardsChanged(true).build(), 0);
   }
 
   @Override
@@ -110,6 +119,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setRoster(incarnation)
             .setApplied(applied[member])
             .setDirectives(directives)
+            .setShard(shard)
             .addAllFences(log.read(request.getPosition() + 1, through))
             .setThrough(log.headAt(through))
             .build();
@@ -127,6 +137,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setStanding(Standing.CURRENT)
             .setIncarnation(request.getReplaces() < 0 ? incarnation : ++incarnation)
             .setEra(era)
+            .setShard(shard)
             .setRegisteredAt(recoveredAt)
             .setConfirmed(confirmed.toMessage())
             .setCustody(
@@ -155,6 +166,13 @@ final class ScriptedAuthority implements AuthorityLink {
     reports.addAll(receipt.getReportsList());
     Standing standing = standing(receipt.getFrom());
     return completedFuture(ReceiptReply.newBuilder().setStanding(standing).build());
+  }
+
+  @Override
+  public CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request) {
+    CompletableFuture<ShardChangeReply> reply = new CompletableFuture<>();
+    shardChanges.add(reply);
+    return reply;
   }
 
   @Override

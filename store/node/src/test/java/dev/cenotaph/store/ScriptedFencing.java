@@ -6,6 +6,7 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -41,6 +42,11 @@ final class ScriptedFencing implements Fencing, Gate {
     this.record = record;
     incarnation = record.reachable ? ++record.incarnation : 0;
     logAtStart = record.log;
+  }
+
+  @Override
+  public ShardChannel shard() {
+    throw new UnsupportedOperationException("This script has no shard map");
   }
 
   @Override

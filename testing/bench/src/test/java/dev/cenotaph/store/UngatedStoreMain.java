@@ -6,6 +6,7 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Settings;
+import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -79,6 +80,11 @@ public final class UngatedStoreMain {
     @Override
     public Gate gate() {
       return this;
+    }
+
+    @Override
+    public ShardChannel shard() {
+      return real.shard();
     }
 
     @Override

@@ -9,6 +9,8 @@ import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.ShardState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,11 +36,19 @@ public final class Barrier {
     /** These have just been appended to the node's copy. */
     void fetched(List<Fence> fresh);
 
+    /** A member has sent a state of the node's shard. */
+    void heard(ShardState shard);
+
+    /** The version of the newest such state. */
+    long shardVersion();
+
     void superseded();
 
     /** The authority has been recovered since this node last called Start. */
     void recovered();
   }
+
+  private static final long NOT_WAITING = Long.MIN_VALUE;
 
   private final Loop loop;
   private final AuthorityLink link;
@@ -54,6 +64,9 @@ public final class Barrier {
   private Set<String> storesInService = Set.of();
   private long sent;
   private long passed;
+
+  /** When the wait for a round began, or {@link #NOT_WAITING}. */
+  private volatile long waitingSince = NOT_WAITING;
 
   /** The first round since the authority was last recovered. Earlier answers are ignored. */
   private long eraRound;
@@ -104,6 +117,12 @@ public final class Barrier {
 
   public long passed() {
     return passed;
+  }
+
+  /** How long rounds have been out with none passing. Any thread may call. */
+  public Duration waitingFor() {
+    long since = waitingSince;
+    return since == NOT_WAITING ? Duration.ZERO : Duration.ofNanos(loop.nanos() - since);
   }
 
   public Quorum quorum() {
@@ -171,6 +190,9 @@ public final class Barrier {
 
   private void send(Incarnation from, boolean isHedge) {
     timer.sending(listener.sending());
+    if (passed == sent) {
+      waitingSince = loop.nanos();
+    }
     sent++;
     BarrierRequest.Builder request =
         BarrierRequest.newBuilder()
@@ -179,6 +201,7 @@ public final class Barrier {
             .setPosition(fences.position())
             .setDirectivesVersion(directives.getVersion())
             .setRoster(roster)
+            .setShardVersion(listener.shardVersion())
             .setMaxFences(MemberRoute.FEW_FENCES);
     lease.sending(request);
     router.send(request.build(), isHedge);
@@ -192,8 +215,8 @@ public final class Barrier {
       return;
     }
     if (reply.getRound() == 0) {
-      // This answers no round. It is a notice that the member has new fences.
-      if (reply.getApplied() > fences.position()) {
+      // This answers no round. It is a notice that the member has something new.
+      if (reply.getApplied() > fences.position() || reply.getShardsChanged()) {
         requestOfAll();
       }
       return;
@@ -228,11 +251,14 @@ public final class Barrier {
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
     }
+    if (reply.hasShard()) {
+      listener.heard(reply.getShard());
+    }
     if (quorum.hasMoreFences(number) && !router.busyWith(reply.getApplied() - fences.position())) {
       request();
     }
     long before = passed;
-    passed = Math.max(passed, quorum.clearedByMajority());
+    pass(quorum.clearedByMajority());
     if (passed > before) {
       router.passedByMajority(before, passed);
       lease.passed(passed);
@@ -253,9 +279,16 @@ public final class Barrier {
       requestOfAll();
     } else if (absorb(fences, reply, listener::fetched)) {
       router.relayAnswered(reply.getRound());
-      passed = Math.max(passed, reply.getRound());
+      pass(reply.getRound());
       router.passedByRelay(passed);
       listener.advanced();
+    }
+  }
+
+  private void pass(long round) {
+    if (round > passed) {
+      passed = round;
+      waitingSince = passed == sent ? NOT_WAITING : loop.nanos();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.participant.barrier;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -23,7 +24,7 @@ public final class FenceFollower {
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
-  private final String node;
+  private final Incarnation nobody;
   private final Runnable inTouch;
   private final Set<Integer> agreeing = new HashSet<>();
 
@@ -36,11 +37,11 @@ public final class FenceFollower {
 
   /** {@code inTouch} is run each time that a majority has shown the node's copy to be current. */
   public FenceFollower(
-      Loop loop, AuthorityLink link, FenceLog fences, String node, Runnable inTouch) {
+      Loop loop, AuthorityLink link, FenceLog fences, Identity identity, Runnable inTouch) {
     this.loop = loop;
     this.link = link;
     this.fences = fences;
-    this.node = node;
+    nobody = identity.incarnation().build();
     this.inTouch = inTouch;
   }
 
@@ -68,10 +69,11 @@ public final class FenceFollower {
         member,
         BarrierRequest.newBuilder()
             .setRound(--round)
-            .setFrom(Incarnation.newBuilder().setNode(node))
+            .setFrom(nobody)
             .setPosition(fences.position())
             .setMaxFences(maxFences)
             .setDirectivesVersion(Long.MAX_VALUE)
+            .setShardVersion(Long.MAX_VALUE)
             // The authority must not take a standby's position for that of the store.
             .setLease(LeaseClaim.newBuilder().setEarlierMayHold(true))
             .build());

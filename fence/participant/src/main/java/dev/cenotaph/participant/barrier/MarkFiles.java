@@ -2,6 +2,7 @@ package dev.cenotaph.participant.barrier;
 
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.RecordFile;
+import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
 
@@ -14,10 +15,13 @@ final class MarkFiles {
   private static final int VERSION = 1;
 
   private final Disk disk;
+  private final String prefix;
   private int turn;
 
-  MarkFiles(Disk disk) {
+  /** A node's copies share the disk. */
+  MarkFiles(Disk disk, Identity copy) {
     this.disk = disk;
+    prefix = copy.atHome() ? "mark-" : "mark-shard-" + copy.shard() + "-";
   }
 
   Mark load() throws IOException {
@@ -47,6 +51,6 @@ final class MarkFiles {
   }
 
   private Disk.File open(int number) {
-    return disk.open("mark-" + number);
+    return disk.open(prefix + number);
   }
 }

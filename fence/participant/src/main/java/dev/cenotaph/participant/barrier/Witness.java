@@ -48,7 +48,7 @@ public final class Witness {
     this.identity = identity;
     link = env.link();
     saver = new Worker(env.loops().apply("witness"), loop);
-    files = new MarkFiles(env.spoolDisk());
+    files = new MarkFiles(env.spoolDisk(), identity);
     IntStream.range(0, link.members()).mapToObj(Member::new).forEach(deferred::add);
     loop.execute(this::load);
   }
@@ -114,6 +114,7 @@ public final class Witness {
           Attestation.newBuilder()
               .setClusterId(identity.clusterId())
               .setNode(identity.node())
+              .setShard(identity.shard())
               .setMark(shown)
               .setChallenge(challenge)
               .build();

@@ -23,6 +23,16 @@ public final class AuthorityCalls {
           AFTER_FAILURE,
           /* maxDoublings= */ 3,
           /* repeatsToSilent= */ true);
+
+  /** For a call that writes are waiting on, when the member that answered last may be dead. */
+  private static final Failover.Policy URGENT =
+      new Failover.Policy(
+          Duration.ofMillis(80),
+          Duration.ofMillis(5),
+          Duration.ofMillis(20),
+          /* maxDoublings= */ 1,
+          /* repeatsToSilent= */ true);
+
   private static final int FAILURES_PER_WARNING = 500;
 
   private final Loop loop;
@@ -41,9 +51,23 @@ public final class AuthorityCalls {
   /** Hands on the first answer, once, unless the call is no longer wanted by then. */
   public <T> void call(
       IntFunction<CompletionStage<T>> send, BooleanSupplier wanted, Consumer<T> answered) {
+    call(POLICY, send, wanted, answered);
+  }
+
+  /** The same, but it turns to the next member much sooner. */
+  public <T> void callUrgently(
+      IntFunction<CompletionStage<T>> send, BooleanSupplier wanted, Consumer<T> answered) {
+    call(URGENT, send, wanted, answered);
+  }
+
+  private <T> void call(
+      Failover.Policy policy,
+      IntFunction<CompletionStage<T>> send,
+      BooleanSupplier wanted,
+      Consumer<T> answered) {
     loop.checkOnLoop();
     failover.call(
-        POLICY,
+        policy,
         this::schedule,
         wanted,
         attempt ->

@@ -11,6 +11,9 @@ import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.FenceCopyRequest;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +24,27 @@ import org.jspecify.annotations.Nullable;
 public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
   private static final long MAX_FENCES = 8192;
 
+  /** Gives the newest participant of each of the node's copies, or null for one that has none. */
+  public interface Copies {
+    List<@Nullable Participant> get();
+  }
+
   private final ClusterMap cluster;
   private final Grants grants;
-  private final Supplier<@Nullable Participant> current;
+  private final Copies current;
 
   /** {@code current} gives the node's newest participant, or null before the first. */
   public FenceCopyService(
       ClusterMap cluster, Grants grants, Supplier<@Nullable Participant> current) {
+    this(() -> Collections.singletonList(current.get()), cluster, grants);
+  }
+
+  /** For a node with several copies. */
+  public static FenceCopyService ofCopies(ClusterMap cluster, Grants grants, Copies current) {
+    return new FenceCopyService(current, cluster, grants);
+  }
+
+  private FenceCopyService(Copies current, ClusterMap cluster, Grants grants) {
     this.cluster = cluster;
     this.grants = grants;
     this.current = current;
@@ -37,14 +54,25 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
   public void read(FenceCopyRequest request, StreamObserver<FenceCopyReply> reply) {
     Callers.requireAuthority(cluster);
     checkArgument(request.getAfter() >= 0, "The position is out of range");
-    Participant participant = current.get();
-    if (participant == null) {
+    List<Participant> copies = loaded();
+    List<Integer> shards = copies.stream().map(copy -> copy.identity().shard()).toList();
+    int asked = request.hasShard() ? shards.indexOf(request.getShard()) : 0;
+    checkArgument(asked >= 0, "The node has no copy of shard %s", request.getShard());
+    long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
+    FenceCopyReply.Builder copy =
+        copies.get(asked).fenceCopy(request.getAfter(), limit).toBuilder().addAllShards(shards);
+    boolean survey = request.equals(FenceCopyRequest.getDefaultInstance());
+    reply.onNext((survey ? copy.setTokenList(grants.tokenList()) : copy).build());
+    reply.onCompleted();
+  }
+
+  /** Any copy may hold the only record of a fence, so the node answers for all or for none. */
+  private List<Participant> loaded() {
+    List<@Nullable Participant> copies = current.get();
+    List<Participant> loaded = copies.stream().filter(Objects::nonNull).toList();
+    if (loaded.isEmpty() || loaded.size() < copies.size()) {
       throw Status.ABORTED.withDescription("It is loading its fences").asRuntimeException();
     }
-    long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
-    FenceCopyReply copy = participant.fenceCopy(request.getAfter(), limit);
-    boolean survey = request.equals(FenceCopyRequest.getDefaultInstance());
-    reply.onNext(survey ? copy.toBuilder().setTokenList(grants.tokenList()).build() : copy);
-    reply.onCompleted();
+    return loaded;
   }
 }

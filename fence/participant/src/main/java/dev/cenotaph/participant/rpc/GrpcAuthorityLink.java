@@ -17,6 +17,8 @@ import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.WitnessGrpc;
@@ -89,6 +91,11 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   @Override
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
     return members.get(member).call(ParticipationGrpc.getConfirmMethod(), receipt);
+  }
+
+  @Override
+  public CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request) {
+    return members.get(member).call(ParticipationGrpc.getChangeShardMethod(), request);
   }
 
   @Override

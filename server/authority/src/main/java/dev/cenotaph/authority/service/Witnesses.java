@@ -49,9 +49,12 @@ public final class Witnesses {
   private static final class Node {
     long holds;
     long silentAt;
-    Mark shown = Mark.getDefaultInstance();
-    @Nullable CompletableFuture<AttestReply> open;
+
+    /** By the shard of the copy that calls. */
+    final Map<Integer, Call> open = new TreeMap<>();
   }
+
+  private record Call(Mark shown, CompletableFuture<AttestReply> reply) {}
 
   private final Loop loop;
   private final Replica replica;
@@ -112,7 +115,8 @@ public final class Witnesses {
     if (ready == null || view == null) {
       throw new UnavailableException("This authority node is not ready");
     }
-    Incarnation from = Incarnation.newBuilder().setNode(request.getNode()).build();
+    Incarnation from =
+        Incarnation.newBuilder().setNode(request.getNode()).setShard(request.getShard()).build();
     if (!request.getClusterId().equals(clusterId) || view.standing(from) == Standing.UNREGISTERED) {
       throw new ConflictException(request.getNode() + " is not in service in this cluster");
     }
@@ -128,26 +132,21 @@ public final class Witnesses {
 
   private CompletableFuture<AttestReply> remembered(Attestation request) {
     Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node());
-    answer(node);
-    CompletableFuture<AttestReply> reply = new CompletableFuture<>();
-    node.open = reply;
-    node.shown = request.getMark();
-    node.holds = Math.max(node.holds, node.shown.getNumber());
+    Call call = new Call(request.getMark(), new CompletableFuture<>());
+    Call earlier = node.open.put(request.getShard(), call);
+    if (earlier != null) {
+      answer(earlier);
+    }
+    node.holds = Math.max(node.holds, call.shown.getNumber());
     node.silentAt = loop.nanos() + SILENCE.toNanos();
     if (request.getChallenge() == challenge) {
       clearance.vouchedBy(request.getNode());
-      loop.schedule(
-          POLL,
-          () -> {
-            if (!reply.isDone()) {
-              answer(node);
-            }
-          });
+      loop.schedule(POLL, () -> answer(call));
     } else {
-      answer(node);
+      answer(call);
     }
     settleSoon.run();
-    return reply;
+    return call.reply;
   }
 
   private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
@@ -165,12 +164,11 @@ public final class Witnesses {
         .thenApply(recorded -> reply);
   }
 
-  private void answer(Node node) {
-    CompletableFuture<AttestReply> open = node.open;
-    node.open = null;
-    if (open != null) {
-      Mark newest = newest().orElse(node.shown);
-      open.complete(AttestReply.newBuilder().setChallenge(challenge).setNewest(newest).build());
+  private void answer(Call call) {
+    if (!call.reply.isDone()) {
+      Mark newest = newest().orElse(call.shown);
+      call.reply.complete(
+          AttestReply.newBuilder().setChallenge(challenge).setNewest(newest).build());
     }
   }
 
@@ -196,7 +194,11 @@ public final class Witnesses {
       return;
     }
     long wanted = Math.min(awaited.lastKey(), newest().map(Mark::getNumber).orElse(0L));
-    nodes.values().stream().filter(node -> node.shown.getNumber() < wanted).forEach(this::answer);
+    nodes.values().stream()
+        .flatMap(node -> node.open.values().stream())
+        .filter(call -> call.shown.getNumber() < wanted)
+        .toList()
+        .forEach(this::answer);
     pacing = true;
     loop.schedule(
         Comparators.max(PACE, PACE_PER_NODE.multipliedBy(nodes.size())),

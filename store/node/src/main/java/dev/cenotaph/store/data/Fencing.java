@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.replication.LogRegistry;
@@ -18,6 +19,8 @@ public interface Fencing extends LogRegistry, AutoCloseable {
   }
 
   Gate gate();
+
+  ShardChannel shard();
 
   Condition condition();
 
@@ -41,6 +44,11 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public Gate gate() {
         return live.participant().gate();
+      }
+
+      @Override
+      public ShardChannel shard() {
+        return live.participant().shard();
       }
 
       @Override

@@ -10,6 +10,8 @@ import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.simulation.store.StoreProcess;
@@ -79,6 +81,11 @@ public final class SimLink implements AuthorityLink {
   @Override
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
     return call(member, to -> to.node().participants().confirm(receipt));
+  }
+
+  @Override
+  public CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request) {
+    return new java.util.concurrent.CompletableFuture<>();
   }
 
   @Override
