@@ -29,6 +29,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.v1.Rows/CountEach",
           "cenotaph.v1.Rows/Get",
           "cenotaph.v1.Rows/List",
+          "cenotaph.v1.Shards",
           "cenotaph.v1.Tokens");
 
   /** Each of these also checks that the node speaks for itself, or follows its own primary. */
@@ -36,6 +37,7 @@ final class NodeRights implements ServerInterceptor {
       Set.of(
           "cenotaph.store.v1.Replication",
           "cenotaph.v1.Participation",
+          "cenotaph.v1.Shards",
           "cenotaph.v1.Tokens",
           "cenotaph.v1.Witness");
 
