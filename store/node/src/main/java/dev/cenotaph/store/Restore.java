@@ -8,6 +8,7 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.Peers;
 import java.io.IOException;
 
 /** Puts a backup in place of a stopped node's data. */
@@ -31,7 +32,7 @@ public final class Restore {
     Layout layout = Layout.of(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
       Backup backup =
-          new Backups(config)
+          new Backups(Peers.storeOf(config), layout)
               .newest()
               .orElseThrow(() -> new IllegalStateException(config.name() + " has no backup"));
       LiveSpool.leave(config, layout.auditSpool(), LiveSpool.action(NodeAction.Kind.RESTORE, by));

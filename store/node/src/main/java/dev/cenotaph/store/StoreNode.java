@@ -1,199 +1,139 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.core.Io;
+import com.google.common.io.Closer;
+import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.ThreadLoop;
-import dev.cenotaph.engines.StoredRow;
-import dev.cenotaph.participant.Condition;
-import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.Identity;
-import dev.cenotaph.participant.Target;
-import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backups;
+import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DiskId;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.NodeRole;
-import dev.cenotaph.store.data.Parts;
-import dev.cenotaph.store.data.Scrubber;
-import dev.cenotaph.store.data.StagedUpload;
+import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
+import dev.cenotaph.store.primary.Primaries;
 import dev.cenotaph.store.primary.Primary;
 import dev.cenotaph.store.replica.Replica;
 import dev.cenotaph.store.replication.Replayer;
 import io.grpc.BindableService;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A built-in store's node, primary or replica, without its servers. */
-public final class StoreNode implements Store, Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
-  private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(250);
-  private static final Duration UPKEEP_RETRY = Duration.ofSeconds(30);
-
-  private final ThreadLoop upkeep = new ThreadLoop("upkeep");
-  private final Parts parts;
+/** A built-in store's node without its servers: its copies of the store's shards. */
+public final class StoreNode implements Closeable {
+  private final NodeConfig config;
   private final StoreSpec spec;
-  private final Scrubber scrubber;
-  private final NodeRole role;
-  private @Nullable CompletableFuture<BackupInfo> nextBackup;
+  private final Tuning tuning;
+  private final Fencing.Starter fencing;
+  private final LongConsumer logSyncNanos;
+  private final Peers peers;
+  private final Primaries primaries = new Primaries();
+  private final AtomicReferenceArray<@Nullable ShardCopy> byShard;
+  private final ThreadLoop opener = new ThreadLoop("open-copies");
 
   /** Opens the node's folders, which the caller has locked, and starts catching up. */
   public StoreNode(
       NodeConfig config, Tuning tuning, Fencing.Starter fencing, LongConsumer logSyncNanos)
       throws IOException {
-    Layout layout = Layout.of(config);
-    FolderOwner.claim(layout, Identity.of(config));
-    var counts = new Replayer.Counts(new AtomicLong(), new AtomicLong());
-    parts =
-        new Parts(
+    this.config = config;
+    this.tuning = tuning;
+    this.fencing = fencing;
+    this.logSyncNanos = logSyncNanos;
+    spec = Peers.storeOf(config);
+    peers = new Peers(config);
+    byShard = new AtomicReferenceArray<>(spec.shards());
+    try {
+      open(Layout.shardsOf(config));
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Takes in the authority's shard map, and soon opens any copy that it adds to this node. */
+  public void learn(StoreShards shards) {
+    peers.learn(shards);
+    if (peers.ownShards().stream().anyMatch(shard -> copy(shard) == null)) {
+      opener.execute(this::openNewCopies);
+    }
+  }
+
+  private void openNewCopies() {
+    try {
+      open(peers.ownShards());
+    } catch (IOException e) {
+      Fatal.halt("Cannot open a new copy", e);
+    }
+  }
+
+  private void open(Collection<Integer> shards) throws IOException {
+    for (int shard : shards) {
+      if (copy(shard) == null) {
+        byShard.set(shard, open(shard));
+      }
+    }
+  }
+
+  private ShardCopy open(int shard) throws IOException {
+    var identity = new Identity(config.cluster().id(), spec, shard, config.name());
+    Layout layout = Layout.of(config, shard);
+    FolderOwner.claim(layout, identity);
+    var upkeep = new ThreadLoop("upkeep");
+    var context =
+        new CopyContext(
             config,
+            identity,
+            layout,
+            DiskId.of(layout),
+            peers,
             tuning,
             fencing,
-            new Backups(config),
+            new Backups(spec, layout),
             new Staging(layout.staging()),
-            counts,
+            new Replayer.Counts(new AtomicLong(), new AtomicLong()),
             upkeep,
             logSyncNanos);
-    spec = parts.identity().store();
-    scrubber = new Scrubber(parts);
-    parts.data().tidy();
-    role = spec.primary() == null ? new Primary(parts) : new Replica(parts);
-    upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
-    upkeep.schedule(UPKEEP_INTERVAL, this::watch);
+    context.data().tidy();
+    NodeRole role = spec.primary() == null ? new Primary(context) : new Replica(context);
+    if (role instanceof Primary primary) {
+      primaries.add(shard, primary);
+    }
+    return new ShardCopy(context, role, upkeep);
+  }
+
+  public @Nullable ShardCopy copy(int shard) {
+    return byShard.get(shard);
+  }
+
+  /** In shard order. */
+  public List<ShardCopy> copies() {
+    return IntStream.range(0, spec.shards()).mapToObj(this::copy).filter(Objects::nonNull).toList();
   }
 
   /** What other nodes call on this one. */
   public List<BindableService> services() {
-    return role.services();
+    return spec.primary() == null ? primaries.services() : List.of();
   }
 
-  @Override
-  public StoreSpec spec() {
-    return spec;
-  }
-
-  @Override
-  public void write(List<Write> writes, Outcomes outcomes) {
-    if (!writes.isEmpty()) {
-      role.writer().write(writes, outcomes);
-    }
-  }
-
-  @Override
-  public Upload upload(String subject, long generation) {
-    return new StagedUpload(
-        parts.staging(),
-        subject,
-        generation,
-        spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES);
-  }
-
-  @Override
-  public <T> CompletableFuture<T> read(Query<T> query) {
-    String loss = role.loss();
-    return loss == null ? role.incarnation().read(query) : out(loss);
-  }
-
-  @Override
-  public CompletableFuture<Long> count(String subject) {
-    List<Target> everyRow = List.of(new Target(subject, Long.MAX_VALUE));
-    return read((engine, filter) -> engine.verifier().count(everyRow)[0]);
-  }
-
-  @Override
-  public CompletableFuture<List<StoredRow>> take(
-      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
-    if (spec.kind() != StoreKind.QUEUE || spec.primary() != null) {
-      return noQueue();
-    }
-    String loss = role.loss();
-    return loss == null ? role.incarnation().take(max, visibility, wait, hasRoom) : out(loss);
-  }
-
-  @Override
-  public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
-    return spec.kind() == StoreKind.QUEUE ? role.ack(jobIds) : noQueue();
-  }
-
-  private <T> CompletableFuture<T> noQueue() {
-    return CompletableFuture.failedFuture(
-        new IllegalArgumentException(spec.name() + " hands out no jobs"));
-  }
-
-  private static <T> CompletableFuture<T> out(String why) {
-    return CompletableFuture.failedFuture(
-        new GateClosedException(GateClosedException.Kind.QUARANTINED, why));
-  }
-
-  /** Callers share a backup that has not begun yet, so at most one is ever waiting. */
-  @Override
-  public synchronized CompletableFuture<BackupInfo> backup() {
-    if (nextBackup == null) {
-      nextBackup = CompletableFuture.supplyAsync(this::takeBackup, upkeep);
-    }
-    return nextBackup.copy();
-  }
-
-  private BackupInfo takeBackup() {
-    synchronized (this) {
-      nextBackup = null;
-    }
-    return Io.call(role.incarnation()::backup).info();
-  }
-
-  @Override
-  public CompletableFuture<List<BackupInfo>> scrub() {
-    return role.incarnation().fencing().tombstones().thenCompose(scrubber::scrub);
-  }
-
-  @Override
-  public CompletableFuture<RepairReport> acceptLoss(RepairOptions options) {
-    return CompletableFuture.supplyAsync(() -> Io.call(() -> role.acceptLoss(options)), upkeep);
-  }
-
-  @Override
-  public StoreStatus status() {
-    return role.status();
-  }
-
-  private void watch() {
-    if (role.incarnation().fencing().condition() == Condition.SUPERSEDED) {
-      throw new IllegalStateException("Another process has started as " + parts.config().name());
-    }
-    role.incarnation().checkpointIfDue();
-    upkeep.schedule(UPKEEP_INTERVAL, this::watch);
-  }
-
-  private void maintain() {
-    try {
-      parts.backups().prune();
-      role.maintain();
-      upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
-    } catch (IOException | UncheckedIOException e) {
-      LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
-      upkeep.schedule(UPKEEP_RETRY, this::maintain);
-    }
-  }
-
-  /** Stops with a checkpoint, so that the next start has little to replay. */
   @Override
   public void close() throws IOException {
-    scrubber.close();
-    upkeep.close();
-    role.close();
+    opener.close();
+    try (Closer closer = Closer.create()) {
+      copies().forEach(closer::register);
+    }
   }
 }

@@ -43,7 +43,7 @@ public final class StoreServer {
       closer.register(spool::close);
       AtomicReference<Participant> newest = new AtomicReference<>();
       Fencing.Starter fencing =
-          engine -> {
+          (copy, engine) -> {
             LiveParticipant live = new LiveParticipant(node.config(), engine, node.meters(), spool);
             newest.set(live.participant());
             return wrap.apply(live);
@@ -52,8 +52,9 @@ public final class StoreServer {
           closer.register(
               new StoreNode(
                   node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
-      StoreMeters.bind(store, node.meters());
-      StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
+      ShardCopy first = store.copies().get(0);
+      StoreMeters.bind(first, node.meters());
+      StoreApi api = new StoreApi(first, node, ActionAudit.in(spool));
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
@@ -62,7 +63,7 @@ public final class StoreServer {
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =
-          HttpServer.start(node, () -> store.status().notServing() == null, api::routes);
+          HttpServer.start(node, () -> first.status().notServing() == null, api::routes);
       closer.register(http::close);
       return closer;
     } catch (IOException | RuntimeException e) {

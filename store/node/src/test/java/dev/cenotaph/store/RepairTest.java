@@ -109,7 +109,7 @@ class RepairTest {
 
     Path aside = Path.of(far.store().acceptLoss(RepairOptions.NONE).get().setAside());
     assertAllHold("bob", keys(0, 3));
-    assertThat(new Backups(far.config()).newest()).isEmpty();
+    assertThat(far.backups().newest()).isEmpty();
     backUpTwice(far);
     assertThat(JournaledEngine.markerOf(aside.resolve("data")).offset()).isEqualTo(15);
   }
@@ -137,13 +137,13 @@ class RepairTest {
     assertThat(primary.custody().backups().backups()).hasSize(4);
 
     primary.close();
-    Backups stopped = new Backups(primary.config());
+    Backups stopped = primary.backups();
     for (Backup backup : stopped.all()) {
       Path manifest = backup.folder().resolve("backup.json");
       String takenAt = Long.toString(backup.entry().takenAtMs());
       Files.writeString(manifest, Files.readString(manifest).replace(takenAt, "1"));
     }
-    Backups expired = new Backups(primary.config());
+    Backups expired = primary.backups();
     expired.prune();
     assertThat(expired.all()).map(Backup::folder).containsExactly(stopped.newest().get().folder());
   }
@@ -162,7 +162,7 @@ class RepairTest {
     // This leaves the folders as a crash does between the repair's backup and its new log.
     primary.close();
     delete(primary.layout().writes());
-    data.restore(new Backups(primary.config()).newest().orElseThrow());
+    data.restore(primary.backups().newest().orElseThrow());
     data.keep(leftByRepair.get());
 
     near.start(NO_TRIMMING);

@@ -27,6 +27,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
 import io.grpc.Server;
@@ -68,7 +69,8 @@ final class TestNode implements AutoCloseable {
   private final String store;
   private final StoreKind kind;
   private final AtomicInteger primaryPort;
-  private StoreNode node;
+  private StoreNode host;
+  private ShardCopy node;
   private Server server;
   private volatile LiveParticipant.Store openStore;
   private volatile ScriptedFencing fencing;
@@ -143,11 +145,15 @@ final class TestNode implements AutoCloseable {
         NodeConfig.FORMAT, name, cluster, "127.0.0.1", name, grants, null, folders);
   }
 
+  Backups backups() throws IOException {
+    return new Backups(config().cluster().store(store), layout());
+  }
+
   Layout layout() {
     return Layout.of(config());
   }
 
-  StoreNode store() {
+  ShardCopy store() {
     return node;
   }
 
@@ -180,19 +186,20 @@ final class TestNode implements AutoCloseable {
   }
 
   void start(Tuning tuning) throws IOException {
-    node =
+    host =
         new StoreNode(
             config(),
             tuning,
-            opened -> {
+            (copy, opened) -> {
               openStore = opened;
               onOpen.run();
               fencing = new ScriptedFencing(erased, record);
               return fencing;
             },
             nanos -> {});
-    if (!node.services().isEmpty()) {
-      server = Servers.start(config(), new Grants(config().grants()), node.services());
+    node = host.copy(0);
+    if (!host.services().isEmpty()) {
+      server = Servers.start(config(), new Grants(config().grants()), host.services());
       primaryPort.set(server.getPort());
     }
   }
@@ -228,7 +235,7 @@ final class TestNode implements AutoCloseable {
       server = null;
     }
     if (node != null) {
-      node.close();
+      host.close();
       node = null;
     }
   }

@@ -9,8 +9,6 @@ import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.BackupCatalog;
-import dev.cenotaph.participant.Identity;
-import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
@@ -29,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's backups, in numbered folders. One is built under another name and renamed when it is
+ * A copy's backups, in numbered folders. One is built under another name and renamed when it is
  * durable. One thread takes and prunes them, and one replaces them; any may look and pin.
  *
  * <p>A backup that is set aside may hold the last copy of rows that an operator gave up. It stays
@@ -65,9 +63,8 @@ public final class Backups implements BackupCatalog {
     void apply(Path copy) throws IOException;
   }
 
-  public Backups(NodeConfig config) throws IOException {
-    StoreSpec store = Identity.of(config).store();
-    root = Layout.of(config).backups();
+  public Backups(StoreSpec store, Layout layout) throws IOException {
+    root = layout.backups();
     retention = store.schedule().backupRetention();
     blobs = store.kind() == StoreKind.BLOB;
     needsOne = store.primary() == null;

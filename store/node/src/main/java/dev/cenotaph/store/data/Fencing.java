@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public interface Fencing extends LogRegistry, AutoCloseable {
   /** Starts a new incarnation around an engine. */
   interface Starter {
-    Fencing start(LiveParticipant.Store store);
+    Fencing start(CopyContext copy, LiveParticipant.Store store);
   }
 
   Gate gate();

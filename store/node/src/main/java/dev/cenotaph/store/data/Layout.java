@@ -4,11 +4,52 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.log.LogFolder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Where a store node keeps things. Only {@code data} is replaced by a restore. */
+/**
+ * Where one copy keeps things. Only {@code data} is replaced by a restore. The copy of shard K on
+ * node K uses the node's folders themselves, and each other copy a subfolder of each. The audit
+ * spool is the node's.
+ */
 public record Layout(Path data, Path log, Path backups, Path auditSpool) {
+  private static final String SUBFOLDER = "shard-";
+
+  public static Layout of(NodeConfig config, int shard) {
+    Layout node = of(config);
+    String name = SUBFOLDER + shard;
+    return shard == config.self().shard()
+        ? node
+        : new Layout(
+            node.data.resolve(name),
+            node.log.resolve(name),
+            node.backups.resolve(name),
+            node.auditSpool);
+  }
+
+  /**
+   * The shards that the configuration gives a node, and those that it has been given since, as far
+   * as its folders show.
+   */
+  public static List<Integer> shardsOf(NodeConfig config) {
+    StoreSpec store = Peers.storeOf(config);
+    List<Integer> configured = store.shardsOn(config.self().shard());
+    return IntStream.range(0, store.shards())
+        .filter(shard -> configured.contains(shard) || of(config, shard).exists())
+        .boxed()
+        .toList();
+  }
+
+  private boolean exists() {
+    return Stream.of(data, log, backups).anyMatch(Files::exists);
+  }
+
+  /** The node's own folders. */
   public static Layout of(NodeConfig config) {
     NodeConfig.Folders folders = config.folders();
     if (folders == null) {

@@ -4,7 +4,6 @@ import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.StoreStatus;
-import io.grpc.BindableService;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -41,7 +40,4 @@ public interface NodeRole extends Closeable {
   void maintain() throws IOException;
 
   StoreStatus status();
-
-  /** What other nodes call. */
-  List<BindableService> services();
 }

@@ -11,8 +11,12 @@ import io.grpc.StatusRuntimeException;
 public final class ReplicationWire {
   private ReplicationWire() {}
 
-  public static Position position(LogMarker marker) {
-    return Position.newBuilder().setEpochId(marker.logId()).setOffset(marker.offset()).build();
+  public static Position position(int shard, LogMarker marker) {
+    return Position.newBuilder()
+        .setShard(shard)
+        .setEpochId(marker.logId())
+        .setOffset(marker.offset())
+        .build();
   }
 
   public static LogMarker marker(Position position) {

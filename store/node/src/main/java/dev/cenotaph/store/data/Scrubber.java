@@ -31,15 +31,15 @@ public final class Scrubber implements AutoCloseable {
   /** An operator is waiting, and the copy's engine takes no writes that a rest would hold up. */
   private static final double SHARE = 0.5;
 
-  private final Parts parts;
+  private final CopyContext context;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("scrub").build());
   private volatile boolean closed;
   private @Nullable CompletableFuture<List<BackupInfo>> next;
 
-  public Scrubber(Parts parts) {
-    this.parts = parts;
+  public Scrubber(CopyContext context) {
+    this.context = context;
   }
 
   /** Callers share a scrub that has not begun yet, so at most one is ever waiting. */
@@ -62,7 +62,7 @@ public final class Scrubber implements AutoCloseable {
                 throw new CancellationException("The node is stopping");
               }
             });
-    Backups backups = parts.backups();
+    Backups backups = context.backups();
     Positions erasures = Positions.range(1, tombstones.position());
     Predicate<Backup> clean = backup -> backup.purged().containsAll(erasures);
     // A busy primary could take new backups as fast as they are scrubbed.
@@ -83,7 +83,7 @@ public final class Scrubber implements AutoCloseable {
   /** It goes by a full scan, so its cost does not grow with the number of tombstones. */
   private void clean(Path copy, Positions erasures, Tombstones tombstones, Throttle throttle)
       throws IOException {
-    try (var engine = JournaledEngine.open(copy, Engines.of(parts.identity().store().kind()))) {
+    try (var engine = JournaledEngine.open(copy, Engines.of(context.identity().store().kind()))) {
       RowScan scan = engine.rows().rawScan();
       String cursor = "";
       do {

@@ -46,7 +46,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
   private static final int READERS = Math.min(8, 2 * Runtime.getRuntime().availableProcessors());
 
-  private final Parts parts;
+  private final CopyContext context;
   private final JournaledEngine engine;
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
 
@@ -67,9 +67,9 @@ public final class StoreIncarnation implements OpenData, Closeable {
   private volatile long checkpointNanos = System.nanoTime();
   private volatile double dueShare = drawDueShare();
 
-  public StoreIncarnation(Parts parts, InboundFiles inbound) throws IOException {
-    this.parts = parts;
-    engine = parts.openEngine();
+  public StoreIncarnation(CopyContext context, InboundFiles inbound) throws IOException {
+    this.context = context;
+    engine = context.openEngine();
     RowEngine rows = engine.rows();
     LogMarker marker = engine.marker();
     epochId = marker.logId();
@@ -80,13 +80,14 @@ public final class StoreIncarnation implements OpenData, Closeable {
     applier =
         new Applier(
             rows::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
-    Layout layout = parts.layout();
-    purger = new IncarnationPurger(this, engine, inbound, parts.data());
-    var custody = new Custody(engine.rawScan(), purger, parts.backups());
+    Layout layout = context.layout();
+    purger = new IncarnationPurger(this, engine, inbound, context.data());
+    var custody = new Custody(engine.rawScan(), purger, context.backups());
     fencing =
-        parts
+        context
             .fencing()
             .start(
+                context,
                 new LiveParticipant.Store(
                     engine,
                     rows.verifier(),
@@ -94,7 +95,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     layout.fences(),
                     layout.auditSpool(),
                     custody));
-    replayer = new Replayer(fencing.gate(), applier, parts.counts(), marker.offset());
+    replayer = new Replayer(fencing.gate(), applier, context.counts(), marker.offset());
   }
 
   public Fencing fencing() {
@@ -219,7 +220,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   /** Takes a checkpoint if a restart would otherwise have much to redo. */
   public void checkpointIfDue() {
-    Tuning tuning = parts.tuning();
+    Tuning tuning = context.tuning();
     long records = applier.offset() - checkpointOffset();
     boolean old = System.nanoTime() - checkpointNanos >= tuning.checkpointInterval().toNanos();
     if (records >= dueShare * tuning.checkpointRecords()
@@ -253,13 +254,13 @@ public final class StoreIncarnation implements OpenData, Closeable {
   public Backup backupAsItIs() throws IOException {
     // A backup holds every write that was acknowledged before it was asked for.
     applier.caughtUp().join();
-    return parts.backups().take(engine, applied());
+    return context.backups().take(engine, applied());
   }
 
   /** On the upkeep thread, for data that is about to be given up. */
   public Backup setAside() throws IOException {
     applier.caughtUp().join();
-    return parts.backups().takeAside(engine, applied());
+    return context.backups().takeAside(engine, applied());
   }
 
   /** Checkpoints every acknowledged write. Whatever feeds the replayer must have stopped. */

@@ -13,13 +13,12 @@ import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
-import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -28,16 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A node that takes clients' writes. */
 public final class Primary implements NodeRole {
-  private final Parts parts;
+  private final CopyContext context;
   private final WriteChecks checks;
   private final Acks acks = new Acks();
   private final Survivors survivors = new Survivors();
   private volatile PrimaryIncarnation current;
 
-  public Primary(Parts parts) throws IOException {
-    this.parts = parts;
-    checks = new WriteChecks(parts.identity());
-    current = new PrimaryIncarnation(parts);
+  public Primary(CopyContext context) throws IOException {
+    this.context = context;
+    checks = new WriteChecks(context.identity());
+    current = new PrimaryIncarnation(context);
   }
 
   @Override
@@ -57,7 +56,7 @@ public final class Primary implements NodeRole {
 
   @Override
   public String primary() {
-    return parts.identity().node();
+    return context.identity().node();
   }
 
   @Override
@@ -97,11 +96,11 @@ public final class Primary implements NodeRole {
   @Override
   public RepairReport acceptLoss(RepairOptions options) throws IOException {
     checkState(current.log().loss() != null, "This node has not lost its log");
-    Repair repair = new Repair(parts, current, survivors, options);
+    Repair repair = new Repair(context, current, survivors, options);
     try {
       current.close();
       RepairReport report = repair.carryOut();
-      current = new PrimaryIncarnation(parts);
+      current = new PrimaryIncarnation(context);
       return report;
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot start a new log", e);
@@ -116,10 +115,11 @@ public final class Primary implements NodeRole {
     if (log == null || !store.opened()) {
       return;
     }
-    var retention = new Retention(parts.tuning().backupAfterBytes(), parts.tuning().keepLogBytes());
-    List<Snapshot> backups = parts.backups().restorable().stream().map(Backup::snapshot).toList();
+    var retention =
+        new Retention(context.tuning().backupAfterBytes(), context.tuning().keepLogBytes());
+    List<Snapshot> backups = context.backups().restorable().stream().map(Backup::snapshot).toList();
     retention.trim(log, backups, store.checkpointOffset());
-    if (retention.backupIsDue(log, backups) || parts.backups().newestIsAgeing()) {
+    if (retention.backupIsDue(log, backups) || context.backups().newestIsAgeing()) {
       store.backup();
     }
   }
@@ -136,13 +136,20 @@ public final class Primary implements NodeRole {
         applied,
         log == null ? applied : log.startOffset(),
         0,
-        parts.counts().replayed().get(),
-        parts.counts().refused().get());
+        context.counts().replayed().get(),
+        context.counts().refused().get());
   }
 
-  @Override
-  public List<BindableService> services() {
-    return List.of(new ReplicationService(parts, () -> current, survivors));
+  CopyContext context() {
+    return context;
+  }
+
+  PrimaryIncarnation current() {
+    return current;
+  }
+
+  Survivors survivors() {
+    return survivors;
   }
 
   @Override

@@ -7,8 +7,8 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.InboundFiles;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
-record PrimaryFiles(Parts parts, Supplier<@Nullable WriteLog> soundLog) implements InboundFiles {
+record PrimaryFiles(CopyContext context, Supplier<@Nullable WriteLog> soundLog)
+    implements InboundFiles {
   @Override
   public void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
       throws IOException {
@@ -24,14 +25,14 @@ record PrimaryFiles(Parts parts, Supplier<@Nullable WriteLog> soundLog) implemen
     if (log == null) {
       throw new IOException("The node has no sound log, so it cannot purge");
     }
-    parts.staging().purge(tombstones, throttle);
+    context.staging().purge(tombstones, throttle);
     log.purge(through, tombstones, throttle);
-    for (Path folder : MoreFiles.listFiles(parts.layout().log())) {
+    for (Path folder : MoreFiles.listFiles(context.layout().log())) {
       if (folder.getFileName().toString().startsWith(Repair.LOST_PREFIX)) {
         FileTrees.delete(folder);
       }
     }
-    DurableFiles.sync(parts.layout().log());
+    DurableFiles.sync(context.layout().log());
     mark().write(swept);
   }
 
@@ -41,6 +42,6 @@ record PrimaryFiles(Parts parts, Supplier<@Nullable WriteLog> soundLog) implemen
   }
 
   private PurgeMark mark() {
-    return new PurgeMark(parts.layout().writes());
+    return new PurgeMark(context.layout().writes());
   }
 }

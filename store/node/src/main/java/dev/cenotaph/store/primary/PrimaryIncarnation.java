@@ -9,7 +9,7 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.data.Backup;
-import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.WriteLog;
@@ -35,16 +35,16 @@ final class PrimaryIncarnation implements Closeable {
   private final PrimaryLog log;
   private final StoreIncarnation store;
 
-  PrimaryIncarnation(Parts parts) throws IOException {
+  PrimaryIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
-        Recovery.recover(parts.layout().writeLog(), new Folders(parts), new SecureRandom());
-    log = new PrimaryLog(recovered, startLoop, parts.identity().store().shards());
+        Recovery.recover(context.layout().writeLog(), new Folders(context), new SecureRandom());
+    log = new PrimaryLog(recovered, startLoop, context.identity().store().shards());
     log.begin(
-        this::apply, threads.environment(parts.tuning().segmentBytes(), parts.logSyncNanos()));
-    store = new StoreIncarnation(parts, new PrimaryFiles(parts, log::sound));
+        this::apply, threads.environment(context.tuning().segmentBytes(), context.logSyncNanos()));
+    store = new StoreIncarnation(context, new PrimaryFiles(context, log::sound));
     WriteLog sound = log.sound();
     if (sound != null) {
-      parts.data().keep(sound.lineage());
+      context.data().keep(sound.lineage());
       store.nameJobs(new JobIds(sound.lineage()));
     }
     log.start(store, store.fencing());
@@ -90,20 +90,20 @@ final class PrimaryIncarnation implements Closeable {
     }
   }
 
-  private record Folders(Parts parts) implements StoredData {
+  private record Folders(CopyContext context) implements StoredData {
     @Override
     public LogMarker marker() throws IOException {
-      return parts.data().marker();
+      return context.data().marker();
     }
 
     @Override
     public Optional<Snapshot> newestBackup() {
-      return parts.backups().newest().map(Backup::snapshot);
+      return context.backups().newest().map(Backup::snapshot);
     }
 
     @Override
     public void restoreNewestBackup() throws IOException {
-      parts.data().restore(parts.backups().newest().orElseThrow());
+      context.data().restore(context.backups().newest().orElseThrow());
     }
   }
 }

@@ -8,8 +8,8 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.DataFolder;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
@@ -42,7 +42,7 @@ final class Repair {
     }
   }
 
-  private final Parts parts;
+  private final CopyContext context;
   private final DataFolder data;
   private final long recordedOffset;
   private final List<Source> sources = new ArrayList<>();
@@ -55,14 +55,15 @@ final class Repair {
    *
    * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
    */
-  Repair(Parts parts, PrimaryIncarnation primary, Survivors survivors, RepairOptions options)
+  Repair(
+      CopyContext context, PrimaryIncarnation primary, Survivors survivors, RepairOptions options)
       throws IOException {
-    this.parts = parts;
-    data = parts.data();
+    this.context = context;
+    data = context.data();
     recordedOffset = primary.recordedOffset();
-    own = new Source(parts.identity().node(), null, primary.store().applied(), data.lineage());
+    own = new Source(context.identity().node(), null, primary.store().applied(), data.lineage());
     sources.add(own);
-    for (Backup backup : parts.backups().all()) {
+    for (Backup backup : context.backups().all()) {
       sources.add(new Source(own.node(), backup, backup.marker(), own.lineage()));
     }
     absent = hearReplicas(survivors, options.without());
@@ -75,9 +76,9 @@ final class Repair {
   /** Adds the replicas' copies to the sources, and gives the replicas that did not answer. */
   private List<String> hearReplicas(Survivors survivors, List<String> excused) {
     List<String> silent = new ArrayList<>();
-    parts.config().cluster().stores().stream()
-        .filter(store -> parts.identity().store().name().equals(store.primary()))
-        .forEach(store -> silent.add(store.nodeName(parts.identity().shard())));
+    context.config().cluster().stores().stream()
+        .filter(store -> context.identity().store().name().equals(store.primary()))
+        .forEach(store -> silent.add(store.nodeName(context.identity().shard())));
     List<String> needed = silent.stream().filter(node -> !excused.contains(node)).toList();
     for (Survivors.Offer offer : survivors.gather(needed)) {
       sources.add(new Source(offer.node(), null, offer.reaches(), offer.lineage()));
@@ -99,8 +100,9 @@ final class Repair {
             .max(Comparator.comparingLong(source -> source.reaches().offset()))
             .orElseThrow(() -> new IllegalStateException(from + " has offered no copy"));
     if (from == null) {
-      LogMarker base = parts.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
-      long replayed = Recovery.reachOfLogAndBackup(parts.layout().writeLog(), base, own.reaches());
+      LogMarker base = context.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
+      long replayed =
+          Recovery.reachOfLogAndBackup(context.layout().writeLog(), base, own.reaches());
       checkState(
           replayed <= chosen.reaches().offset(),
           "The log and backups reach offset %s, and the best copy only %s. Stop the node, move its"
@@ -131,7 +133,7 @@ final class Repair {
    * crash on the way leaves the node waiting for the same decision.
    */
   RepairReport carryOut() throws IOException {
-    Path writes = parts.layout().writes();
+    Path writes = context.layout().writes();
     if (Files.exists(writes)) {
       Path aside = writes.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
       DurableFiles.rename(writes, aside);
@@ -144,14 +146,14 @@ final class Repair {
         data.copyIn(best.backup());
       }
       if (isGivenUp(own.reaches(), lineage)) {
-        try (JournaledEngine engine = parts.openEngine()) {
+        try (JournaledEngine engine = context.openEngine()) {
           engine.checkpoint(own.reaches());
-          setAside = parts.backups().takeAside(engine, own.reaches()).folder().toString();
+          setAside = context.backups().takeAside(engine, own.reaches()).folder().toString();
         }
       }
       data.swapIn();
     }
-    parts.backups().setAside(backup -> isGivenUp(backup.marker(), lineage));
+    context.backups().setAside(backup -> isGivenUp(backup.marker(), lineage));
     long kept = data.marker().offset();
     // No offset of a lost record may be used again, whichever copy may still hold that record.
     long highest = sources.stream().mapToLong(source -> source.reaches().offset()).max().orElse(0);
@@ -160,11 +162,11 @@ final class Repair {
         WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED, random);
     // After a crash from here on the data is at the start, and a second repair needs its lineage.
     data.keep(lineage.through(kept).thenEmptyAt(start));
-    try (JournaledEngine engine = parts.openEngine()) {
+    try (JournaledEngine engine = context.openEngine()) {
       engine.checkpoint(start);
-      parts.backups().take(engine, start);
+      context.backups().take(engine, start);
     }
-    WriteLog.create(parts.layout().writeLog(), start, lineage.through(kept), random);
+    WriteLog.create(context.layout().writeLog(), start, lineage.through(kept), random);
 
     var report =
         new RepairReport(

@@ -4,13 +4,12 @@ import static dev.cenotaph.store.data.ReplicationWire.marker;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.protocol.config.ClusterMap;
-import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
-import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
@@ -31,38 +30,41 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 
-/** Serves a primary's log and backups to its replicas, on a thread for each call. */
+/**
+ * Serves each shard's log and backups from the copy that leads it, on a thread for each call. They
+ * hold rows that no gate has filtered, so only the shard's replicas and copies may have them.
+ */
 final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   private static final int MAX_CALLS = 64;
 
-  private final Parts parts;
-  private final Supplier<PrimaryIncarnation> primaries;
-  private final Survivors survivors;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
+  private final Primaries primaries;
 
-  ReplicationService(Parts parts, Supplier<PrimaryIncarnation> primaries, Survivors survivors) {
-    this.survivors = survivors;
-    this.parts = parts;
+  ReplicationService(Primaries primaries) {
     this.primaries = primaries;
   }
 
   @Override
   public void follow(Position from, StreamObserver<LogPiece> stream) {
-    PrimaryIncarnation primary = admit();
+    PrimaryIncarnation primary = admit(forReplica(from.getShard()));
     GrpcFeed.start(
         primary.log(), marker(from), (ServerCallStreamObserver<LogPiece>) stream, calls::release);
   }
 
   @Override
   public void seed(Position from, StreamObserver<BackupPiece> stream) {
-    PrimaryIncarnation primary = admit();
+    Primary copy = primaries.of(from.getShard());
+    CopyContext context = copy.context();
+    if (!context.peers().isOtherCopy(Callers.require(Role.NODE).name(), from.getShard())) {
+      context.peers().requireReplica(from.getShard());
+    }
+    PrimaryIncarnation primary = admit(copy);
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
         () -> {
           try {
-            sendBackup(primary, marker(from), out);
+            sendBackup(context, primary, marker(from), out);
             stream.onCompleted();
           } catch (StatusRuntimeException e) {
             stream.onError(e);
@@ -76,46 +78,54 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         });
   }
 
-  private void sendBackup(PrimaryIncarnation primary, LogMarker from, Outbound<BackupPiece> out)
+  private static void sendBackup(
+      CopyContext context, PrimaryIncarnation primary, LogMarker from, Outbound<BackupPiece> out)
       throws IOException {
     WriteLog log = primary.log().forReplicas();
-    if (!LogFeed.canSeed(log, from, parts.backups().newest().map(Backup::snapshot))) {
-      CompletableFuture.supplyAsync(() -> Io.call(primary.store()::backup), parts.upkeep()).join();
+    if (!LogFeed.canSeed(log, from, context.backups().newest().map(Backup::snapshot))) {
+      CompletableFuture.supplyAsync(() -> Io.call(primary.store()::backup), context.upkeep())
+          .join();
     }
-    Backup backup = parts.backups().pinNewest().orElseThrow();
+    Backup backup = context.backups().pinNewest().orElseThrow();
     try {
       FolderTransfer.send(backup.data(), out::send);
     } finally {
-      parts.backups().unpin(backup);
+      context.backups().unpin(backup);
     }
   }
 
   @Override
   public void offer(OfferRequest offer, StreamObserver<OfferReply> reply) {
-    requireOwnReplica();
     boolean wanted =
-        survivors.offered(
-            Callers.require(Role.NODE).name(),
-            marker(offer.getReaches()),
-            Lineage.from(offer.getLineageList()));
+        forReplica(offer.getReaches().getShard())
+            .survivors()
+            .offered(
+                Callers.require(Role.NODE).name(),
+                marker(offer.getReaches()),
+                Lineage.from(offer.getLineageList()));
     reply.onNext(OfferReply.newBuilder().setWanted(wanted).build());
     reply.onCompleted();
   }
 
   @Override
   public StreamObserver<BackupPiece> donate(StreamObserver<DonateReply> reply) {
-    requireOwnReplica();
+    String caller = Callers.require(Role.NODE).name();
+    // The first piece may be long in coming. A replica's number is its shard's.
+    Survivors survivors = forReplica(Peers.numberOf(caller)).survivors();
     var donation = new Donation((ServerCallStreamObserver<DonateReply>) reply);
-    if (!survivors.donating(Callers.require(Role.NODE).name(), donation)) {
+    if (!survivors.donating(caller, donation)) {
       throw Status.ABORTED.withDescription("No repair waits for this copy").asRuntimeException();
     }
     return donation;
   }
 
   /** Takes a permit for a call that streams. A call that would fail at once gets no thread. */
-  private PrimaryIncarnation admit() {
-    requireOwnReplica();
-    PrimaryIncarnation primary = primaries.get();
+  private PrimaryIncarnation admit(Primary copy) {
+    if (!copy.context().identity().node().equals(copy.primary())) {
+      throw ReplicationWire.status(
+          new ReplicationException(ReplicationException.Kind.AWAY, "It does not lead the shard"));
+    }
+    PrimaryIncarnation primary = copy.current();
     try {
       primary.log().forReplicas();
     } catch (ReplicationException e) {
@@ -127,22 +137,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return primary;
   }
 
-  /** The log and backups hold rows that no gate has filtered, so only a replica may have them. */
-  private void requireOwnReplica() {
-    Grant grant = Callers.require(Role.NODE);
-    String caller = grant.name();
-    ClusterMap cluster = parts.config().cluster();
-    String store = parts.identity().store().name();
-    int shard = parts.identity().shard();
-    // A replica that joined later is not in this node's configuration; its grant names the store.
-    boolean joined = grant.stores().contains(store) && caller.endsWith("-" + shard);
-    if (!joined
-        && cluster.stores().stream()
-            .noneMatch(
-                other -> store.equals(other.primary()) && other.nodeName(shard).equals(caller))) {
-      throw Status.PERMISSION_DENIED
-          .withDescription(caller + " is not a replica of " + parts.config().name())
-          .asRuntimeException();
-    }
+  private Primary forReplica(int shard) {
+    Primary copy = primaries.of(shard);
+    copy.context().peers().requireReplica(shard);
+    return copy;
   }
 }

@@ -4,8 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Lineage;
@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Offers a replica's copy to a primary that has lost its log, and sends it if a repair asks. */
-record Donor(Parts parts, StoreIncarnation store, ManagedChannel channel) {
+record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel) {
   private static final Duration POLL = Duration.ofMillis(10);
 
   private interface Step {
@@ -33,11 +33,11 @@ record Donor(Parts parts, StoreIncarnation store, ManagedChannel channel) {
 
   /** On the follower's thread. */
   void offer() throws IOException {
-    Lineage lineage = parts.data().lineage();
+    Lineage lineage = context.data().lineage();
     LogMarker data = store.applied();
     // A backup from outside the lineage holds rows that an operator chose to give up.
     Optional<LogMarker> betterBackup =
-        parts
+        context
             .backups()
             .newest()
             .map(Backup::marker)
@@ -45,7 +45,8 @@ record Donor(Parts parts, StoreIncarnation store, ManagedChannel channel) {
             .filter(at -> lineage.equals(Lineage.NONE) || lineage.includes(at));
     OfferRequest offer =
         OfferRequest.newBuilder()
-            .setReaches(ReplicationWire.position(betterBackup.orElse(data)))
+            .setReaches(
+                ReplicationWire.position(context.identity().shard(), betterBackup.orElse(data)))
             .addAllLineage(lineage.toMessages())
             .build();
     if (ReplicationGrpc.newBlockingStub(channel).offer(offer).getWanted()) {
@@ -61,20 +62,20 @@ record Donor(Parts parts, StoreIncarnation store, ManagedChannel channel) {
       backUp();
     }
     Backup backup =
-        parts.backups().pinNewest().orElseThrow(() -> new IOException("The backup has expired"));
+        context.backups().pinNewest().orElseThrow(() -> new IOException("The backup has expired"));
     try {
       FolderTransfer.send(backup.data(), piece -> unchecked(() -> call.write(piece)));
       call.halfClose();
       unchecked(call::read);
     } finally {
-      parts.backups().unpin(backup);
+      context.backups().unpin(backup);
     }
   }
 
   /** It polls, because a node that is stopping runs no more tasks on its upkeep thread. */
   private void backUp() throws IOException {
     CompletableFuture<Backup> taken =
-        CompletableFuture.supplyAsync(() -> Io.call(store::backupAsItIs), parts.upkeep());
+        CompletableFuture.supplyAsync(() -> Io.call(store::backupAsItIs), context.upkeep());
     while (!taken.isDone()) {
       if (channel.isShutdown()) {
         throw new CancellationException();

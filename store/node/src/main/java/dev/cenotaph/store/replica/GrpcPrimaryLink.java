@@ -6,8 +6,8 @@ import static dev.cenotaph.store.data.ReplicationWire.position;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.PrimaryLink;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -30,24 +30,24 @@ import java.util.concurrent.Executor;
 
 /** A replica's calls to its primary over gRPC. Moving a backup blocks the follower's thread. */
 final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
-  private final Parts parts;
+  private final CopyContext context;
   private final StoreIncarnation store;
   private final Executor followerLoop;
   private final ManagedChannel channel;
 
-  GrpcPrimaryLink(Parts parts, StoreIncarnation store, Executor followerLoop) {
-    this.parts = parts;
+  GrpcPrimaryLink(CopyContext context, StoreIncarnation store, Executor followerLoop) {
+    this.context = context;
     this.store = store;
     this.followerLoop = followerLoop;
-    String primary = Objects.requireNonNull(parts.identity().store().primary());
-    var node = parts.config().cluster().nodesOf(primary).get(parts.identity().shard());
-    channel = Channels.peer(parts.config(), node.rpc());
+    String primary = Objects.requireNonNull(context.identity().store().primary());
+    var node = context.config().cluster().nodesOf(primary).get(context.identity().shard());
+    channel = Channels.peer(context.config(), node.rpc());
   }
 
   @Override
   public Subscription follow(LogMarker from, Receiver receiver) {
     // A failed fetch may have been unable to remove what it had written.
-    Io.run(parts.data()::tidy);
+    Io.run(context.data()::tidy);
     channel.resetConnectBackoff();
     // Pieces are parsed on the thread that uses them, which saves a hand-over.
     ClientCall<Position, LogPiece> call =
@@ -66,7 +66,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
           }
         },
         new Metadata());
-    call.sendMessage(position(from));
+    call.sendMessage(position(context.identity().shard(), from));
     call.halfClose();
     return new Subscription() {
       @Override
@@ -94,8 +94,9 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
 
   private void fetch(LogMarker from, SeedListener listener) throws IOException {
     try {
-      Path root = parts.data().prepare();
-      Iterator<BackupPiece> pieces = ReplicationGrpc.newBlockingStub(channel).seed(position(from));
+      Path root = context.data().prepare();
+      Iterator<BackupPiece> pieces =
+          ReplicationGrpc.newBlockingStub(channel).seed(position(context.identity().shard(), from));
       while (pieces.hasNext()) {
         BackupPiece piece = pieces.next();
         listener.onProgress();
@@ -103,14 +104,14 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
       }
     } catch (IOException | StatusRuntimeException e) {
       // No sweep or purge would reach the rows of half a backup.
-      parts.data().tidy();
+      context.data().tidy();
       throw e;
     }
   }
 
   @Override
   public void offer() throws IOException {
-    blocking(new Donor(parts, store, channel)::offer);
+    blocking(new Donor(context, store, channel)::offer);
   }
 
   /** Leaving the context ends whichever of the work's calls is still open. */

@@ -14,12 +14,11 @@ import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
-import dev.cenotaph.store.data.Parts;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.Follower;
 import dev.cenotaph.store.replication.ServedMark;
-import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,21 +31,21 @@ import org.jspecify.annotations.Nullable;
  * copy of some rows.
  */
 public final class Replica implements NodeRole {
-  private final Parts parts;
+  private final CopyContext context;
   private final ServedMark served;
   private volatile ReplicaIncarnation current;
 
-  public Replica(Parts parts) throws IOException {
-    this.parts = parts;
-    served = new ServedMark(new FolderDisk(parts.layout().log()));
-    current = new ReplicaIncarnation(parts);
+  public Replica(CopyContext context) throws IOException {
+    this.context = context;
+    served = new ServedMark(new FolderDisk(context.layout().log()));
+    current = new ReplicaIncarnation(context);
   }
 
   private void swapInSeed() {
     try {
       current.close();
-      parts.data().swapIn();
-      current = new ReplicaIncarnation(parts);
+      context.data().swapIn();
+      current = new ReplicaIncarnation(context);
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot replace the data folder", e);
     }
@@ -69,7 +68,7 @@ public final class Replica implements NodeRole {
 
   @Override
   public String primary() {
-    return parts.identity().node();
+    return context.identity().node();
   }
 
   @Override
@@ -87,7 +86,7 @@ public final class Replica implements NodeRole {
   }
 
   private String readOnly() {
-    return "This store is a replica; write to " + parts.identity().store().primary();
+    return "This store is a replica; write to " + context.identity().store().primary();
   }
 
   @Override
@@ -98,7 +97,7 @@ public final class Replica implements NodeRole {
         "This replica holds nothing that its primary is known to lack");
     Backup aside = current.store().setAside();
     // The older backups are of the same abandoned history, and one may go further than the data.
-    parts.backups().setAside(backup -> true);
+    context.backups().setAside(backup -> true);
     current.follower().giveUpData();
     return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString());
   }
@@ -125,13 +124,8 @@ public final class Replica implements NodeRole {
         applied,
         0,
         follower.lag().millis(applied),
-        parts.counts().replayed().get(),
-        parts.counts().refused().get());
-  }
-
-  @Override
-  public List<BindableService> services() {
-    return List.of();
+        context.counts().replayed().get(),
+        context.counts().refused().get());
   }
 
   @Override

@@ -2,7 +2,7 @@ package dev.cenotaph.store.replica;
 
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
-import dev.cenotaph.store.data.Parts;
+import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.data.ValueFolder;
 import dev.cenotaph.store.log.ValueFiles;
@@ -19,12 +19,12 @@ final class ReplicaIncarnation implements Closeable {
   private final GrpcPrimaryLink link;
   private final Follower follower;
 
-  ReplicaIncarnation(Parts parts) throws IOException {
-    Path received = parts.layout().log().resolve("received");
+  ReplicaIncarnation(CopyContext context) throws IOException {
+    Path received = context.layout().log().resolve("received");
     files = new ValueFiles(new FolderDisk(received), new ValueFolder(received));
-    store = new StoreIncarnation(parts, new ReceivedFiles(files, parts.data()));
-    link = new GrpcPrimaryLink(parts, store, loop);
-    follower = new Follower(loop, link, store, files, parts.data()::keep);
+    store = new StoreIncarnation(context, new ReceivedFiles(files, context.data()));
+    link = new GrpcPrimaryLink(context, store, loop);
+    follower = new Follower(loop, link, store, files, context.data()::keep);
     follower.start();
   }
 

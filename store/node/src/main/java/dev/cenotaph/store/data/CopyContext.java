@@ -10,12 +10,19 @@ import java.io.IOException;
 import java.util.function.LongConsumer;
 
 /**
- * What lasts as long as a node's process, whatever becomes of its data folder.
+ * What one copy keeps for as long as its node's process runs, whatever becomes of its data folder.
  *
- * @param upkeep the one thread that takes backups, trims the log and replaces the data folder
+ * @param identity its store's number of copies may be out of date. The shard's state has the truth.
+ * @param diskId see {@link DiskId}
+ * @param peers shared by the node's copies
+ * @param upkeep the one thread that takes the copy's backups, trims its log and replaces its data
  */
-public record Parts(
+public record CopyContext(
     NodeConfig config,
+    Identity identity,
+    Layout layout,
+    long diskId,
+    Peers peers,
     Tuning tuning,
     Fencing.Starter fencing,
     Backups backups,
@@ -23,19 +30,11 @@ public record Parts(
     Replayer.Counts counts,
     Loop upkeep,
     LongConsumer logSyncNanos) {
-  public Identity identity() {
-    return Identity.of(config);
-  }
-
-  public Layout layout() {
-    return Layout.of(config);
-  }
-
   public DataFolder data() {
-    return new DataFolder(layout().data());
+    return new DataFolder(layout.data());
   }
 
   public JournaledEngine openEngine() throws IOException {
-    return JournaledEngine.open(data().current(), Engines.of(identity().store().kind()));
+    return JournaledEngine.open(data().current(), Engines.of(identity.store().kind()));
   }
 }

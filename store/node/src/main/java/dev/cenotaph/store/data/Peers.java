@@ -1,0 +1,169 @@
+package dev.cenotaph.store.data;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.NodeAddress;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.StoreShards;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows of its own store's nodes, and of those of the store that it replicates. It goes
+ * by the node's configuration until it has heard the authority's shard map. Thread-safe.
+ */
+public final class Peers {
+  private final NodeConfig config;
+  private final StoreSpec store;
+  private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
+
+  public Peers(NodeConfig config) {
+    this.config = config;
+    store = storeOf(config);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the node's name and number disagree. */
+  public static StoreSpec storeOf(NodeConfig config) {
+    NodeSpec self = config.self();
+    StoreSpec store =
+        config.cluster().store(Objects.requireNonNull(self.store(), "Not a store node"));
+    boolean beyondShards =
+        self.shard() >= store.shards()
+            && self.shard() < store.nodeCount()
+            && store.nodeName(self.shard()).equals(self.name());
+    return beyondShards ? store : Identity.of(config).store();
+  }
+
+  /** The number that ends a store node's name, or -1 if none does. */
+  public static int numberOf(String node) {
+    return Objects.requireNonNullElse(Ints.tryParse(node.substring(node.lastIndexOf('-') + 1)), -1);
+  }
+
+  public void learn(StoreShards shards) {
+    heard.put(shards.getStore(), shards);
+  }
+
+  /**
+   * Where a node is. Empty for one that has joined since the configuration was written, until the
+   * shard map names it.
+   */
+  public Optional<NodeSpec> node(String name) {
+    return config.cluster().nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .or(() -> heardOf(name));
+  }
+
+  private Optional<NodeSpec> heardOf(String name) {
+    for (StoreShards shards : heard.values()) {
+      for (NodeAddress node : shards.getNodesList()) {
+        if (node.getName().equals(name)) {
+          return Optional.of(
+              new NodeSpec(
+                  name,
+                  shards.getStore(),
+                  numberOf(name),
+                  node.getHttp(),
+                  node.getRpc(),
+                  Strings.emptyToNull(node.getFrames()),
+                  List.of(),
+                  "",
+                  ""));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The nodes that hold a shard of this node's store. */
+  public List<String> copiesOf(int shard) {
+    return state(store.name(), shard)
+        .map(state -> state.getCopiesList().stream().map(CopyPlace::getNode).toList())
+        .orElseGet(() -> store.nodesOf(shard).stream().map(store::nodeName).toList());
+  }
+
+  /** The shards of which this node is to hold a copy. */
+  public List<Integer> ownShards() {
+    return IntStream.range(0, store.shards())
+        .filter(shard -> copiesOf(shard).contains(config.name()))
+        .boxed()
+        .toList();
+  }
+
+  /** The node that last led a shard of the named store, which may be out of date. */
+  public @Nullable String primaryOf(String storeName, int shard) {
+    Optional<ShardState> state = state(storeName, shard);
+    if (state.isPresent()) {
+      return Strings.emptyToNull(state.get().getPrimary());
+    }
+    StoreSpec spec = config.cluster().store(storeName);
+    return spec.copies() == 1 ? spec.nodeName(shard) : null;
+  }
+
+  private Optional<ShardState> state(String storeName, int shard) {
+    return Optional.ofNullable(heard.get(storeName))
+        .filter(shards -> shard < shards.getShardsCount())
+        .map(shards -> shards.getShards(shard));
+  }
+
+  public boolean isOtherCopy(String node, int shard) {
+    return !node.equals(config.name()) && copiesOf(shard).contains(node);
+  }
+
+  /** Whether the caller is the node of a backup-fed replica that follows this shard. */
+  public boolean isReplica(Grant caller, int shard) {
+    ClusterMap cluster = config.cluster();
+    String name = caller.name();
+    // A replica that joined later is not in this node's configuration; its grant names the store.
+    boolean joined =
+        caller.stores().contains(store.name())
+            && name.endsWith("-" + shard)
+            && !name.equals(store.nodeName(shard));
+    return joined
+        || cluster.stores().stream()
+            .anyMatch(
+                other ->
+                    store.name().equals(other.primary()) && other.nodeName(shard).equals(name));
+  }
+
+  /**
+   * The name of the node whose gRPC call is being served. Throws PERMISSION_DENIED unless it holds
+   * a copy of the shard. A copy that is new may be refused until this node has heard of it.
+   */
+  public String requireCopy(int shard) {
+    String caller = Callers.require(Role.NODE).name();
+    if (!isOtherCopy(caller, shard)) {
+      throw denied(
+          "%s holds no other copy of shard %d of %s".formatted(caller, shard, store.name()));
+    }
+    return caller;
+  }
+
+  /** As {@link #requireCopy}, for a backup-fed replica of the shard. */
+  public String requireReplica(int shard) {
+    Grant caller = Callers.require(Role.NODE);
+    if (!isReplica(caller, shard)) {
+      throw denied(caller.name() + " is not a replica of " + config.name());
+    }
+    return caller.name();
+  }
+
+  private static RuntimeException denied(String why) {
+    return Status.PERMISSION_DENIED.withDescription(why).asRuntimeException();
+  }
+}

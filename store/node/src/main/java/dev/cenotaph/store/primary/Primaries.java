@@ -1,0 +1,32 @@
+package dev.cenotaph.store.primary;
+
+import io.grpc.BindableService;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's copies by shard, for the services that other nodes call. Thread-safe. */
+public final class Primaries {
+  private final Map<Integer, Primary> byShard = new ConcurrentHashMap<>();
+
+  public void add(int shard, Primary primary) {
+    byShard.put(shard, primary);
+  }
+
+  /** Each serves the whole node, and finds a call's copy with {@link #of}. */
+  public List<BindableService> services() {
+    return List.of(new ReplicationService(this));
+  }
+
+  /** Throws UNAVAILABLE if the node has no copy of the shard, which it may yet be given. */
+  public Primary of(int shard) {
+    Primary primary = byShard.get(shard);
+    if (primary == null) {
+      throw Status.UNAVAILABLE
+          .withDescription("This node has no copy of shard " + shard)
+          .asRuntimeException();
+    }
+    return primary;
+  }
+}
