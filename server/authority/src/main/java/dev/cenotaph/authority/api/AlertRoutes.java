@@ -2,6 +2,7 @@ package dev.cenotaph.authority.api;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Alert;
 import dev.cenotaph.http.Bodies;
@@ -76,7 +77,7 @@ final class AlertRoutes {
   /** Gives the fault's latest details, which may be newer than the alert. */
   private static AlertView describeFault(View view, Alert alert) {
     StoreFault fault =
-        view.faults(alert.getNode()).stream()
+        view.faults(CopyId.of(alert)).stream()
             .filter(now -> StoreFaults.same(now, alert.getFault()))
             .findFirst()
             .orElse(alert.getFault());

@@ -36,7 +36,7 @@ record PurgeView(String store, String through, State state, String node, @Nullab
     for (StoreStatus store : view.stores()) {
       Directives asked = view.directives(store.nodes().get(0).name());
       if (store.retired() == null && asked.getPurgeRequests() > 0) {
-        store.nodes().stream()
+        store.counted().stream()
             .map(node -> of(store.name(), node, asked))
             .max(Comparator.comparing(PurgeView::state))
             .ifPresent(stores::add);

@@ -157,7 +157,7 @@ public final class AuthorityRecovery implements Closeable {
         .forEach(node -> shards.merge(node.substring(0, node.lastIndexOf('-')), 1, Integer::sum));
     List<StoreStatus> registered =
         images.stream().flatMap(image -> image.view().stores().stream()).toList();
-    registered.forEach(store -> shards.put(store.name(), store.nodes().size()));
+    registered.forEach(store -> shards.put(store.name(), store.shards()));
     registered.stream().filter(s -> s.retired() != null).forEach(s -> shards.remove(s.name()));
     config.cluster().stores().forEach(store -> shards.put(store.name(), store.shards()));
     return shards;

@@ -1,11 +1,16 @@
 package dev.cenotaph.authority.rpc;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.authority.service.Barriers;
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.rpc.ServedStream;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import io.grpc.stub.ServerCallStreamObserver;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * and only the latest notice is kept. Notices come from another thread than requests.
  */
 final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
+  private static final int MAX_COPIES = 10_000;
+
   private final Barriers barriers;
   private final Grant caller;
-  private final Runnable stopListening;
+
+  /** Ends the notices for each copy that has spoken on this stream. */
+  private final Map<CopyId, Runnable> listening = new HashMap<>();
+
+  private boolean ended;
   private @Nullable BarrierReply notice;
   private boolean requested;
 
@@ -26,19 +37,27 @@ final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
     this.caller = caller;
     replies.disableAutoRequest();
     replies.setOnReadyHandler(this::resume);
-    stopListening = barriers.listen(caller.name(), this::offer);
   }
 
   @Override
   protected void receive(BarrierRequest request) {
     ParticipationService.requireSelf(caller, request.getFrom().getNode());
+    listen(CopyId.of(request.getFrom()));
     // Reading fences can take milliseconds, so it stays outside the lock that notices need.
     send(barriers.answer(request));
   }
 
   @Override
-  protected void onEnd() {
-    stopListening.run();
+  protected synchronized void onEnd() {
+    ended = true;
+    listening.values().forEach(Runnable::run);
+  }
+
+  private synchronized void listen(CopyId copy) {
+    if (!ended && !listening.containsKey(copy)) {
+      checkArgument(listening.size() < MAX_COPIES, "A stream serves at most %s copies", MAX_COPIES);
+      listening.put(copy, barriers.listen(copy, this::offer));
+    }
   }
 
   private synchronized void send(Optional<BarrierReply> answer) {

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -30,7 +31,7 @@ public final class Barriers {
    */
   private static final long MOST_FENCES_SORTED = 256;
 
-  private record Listener(String node, Consumer<BarrierReply> notices) {}
+  private record Listener(CopyId copy, Consumer<BarrierReply> notices) {}
 
   private final Loop loop;
   private final Replica replica;
@@ -69,9 +70,9 @@ public final class Barriers {
     return replica.read(view -> reply(view, request));
   }
 
-  /** Sends a node's notices to a consumer, which must not block, until the result is run. */
-  public Runnable listen(String node, Consumer<BarrierReply> notices) {
-    Listener listener = new Listener(node, notices);
+  /** Sends a copy's notices to a consumer, which must not block, until the result is run. */
+  public Runnable listen(CopyId copy, Consumer<BarrierReply> notices) {
+    Listener listener = new Listener(copy, notices);
     listeners.add(listener);
     return () -> listeners.remove(listener);
   }
@@ -81,11 +82,11 @@ public final class Barriers {
     loop.checkOnLoop();
     long position = replica.read(View::position).orElse(0L);
     if (position > announced) {
-      Predicate<String> concerned = replica.read(this::concerned).orElse(node -> true);
+      Predicate<CopyId> concerned = replica.read(this::concerned).orElse(copy -> true);
       announced = position;
       BarrierReply notice = BarrierReply.newBuilder().setApplied(position).build();
       for (Listener listener : listeners) {
-        if (concerned.test(listener.node)) {
+        if (concerned.test(listener.copy)) {
           listener.notices.accept(notice);
         }
       }
@@ -93,15 +94,15 @@ public final class Barriers {
   }
 
   /**
-   * The nodes that new fences wait for: the subjects' owners, to sweep, and lease holders, to
+   * The copies that new fences wait for: the subjects' owners, to sweep, and lease holders, to
    * report them. Others fetch them with their next barrier.
    */
-  private Predicate<String> concerned(View view) {
+  private Predicate<CopyId> concerned(View view) {
     if (view.position() - announced > MOST_FENCES_SORTED) {
-      return node -> true;
+      return copy -> true;
     }
-    Set<String> owners = view.owners(view.fences(announced, MOST_FENCES_SORTED));
-    return node -> owners.contains(node) || view.longestLeasesMs().containsKey(node);
+    Set<CopyId> owners = view.owners(view.fences(announced, MOST_FENCES_SORTED));
+    return copy -> owners.contains(copy) || view.longestLeasesMs().containsKey(copy.name());
   }
 
   private static BarrierReply reply(View view, BarrierRequest request) {

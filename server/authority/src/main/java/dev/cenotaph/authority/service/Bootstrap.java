@@ -2,10 +2,10 @@ package dev.cenotaph.authority.service;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
-import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.time.Duration;
@@ -57,12 +57,12 @@ final class Bootstrap {
       return;
     }
     Map<String, Integer> shards =
-        registered.get().stream().collect(toMap(StoreStatus::name, store -> store.nodes().size()));
+        registered.get().stream().collect(toMap(StoreStatus::name, StoreStatus::shards));
     List<CompletableFuture<?>> missing = new ArrayList<>();
     for (StoreSpec store : configured) {
       Integer known = shards.get(store.name());
       if (known == null) {
-        missing.add(proposer.propose(registration(store.name(), store.shards(), REQUESTER)));
+        missing.add(proposer.propose(registration(store, REQUESTER)));
       } else if (known != store.shards()) {
         // A node with another shard map would skip some of its own subjects as belonging to other
         // shards, and still confirm them.
@@ -83,10 +83,7 @@ final class Bootstrap {
     }
   }
 
-  static Change registration(String store, int shards, String by) {
-    return Change.newBuilder()
-        .setBy(by)
-        .setRegister(Register.newBuilder().setStore(store).setShards(shards))
-        .build();
+  static Change registration(StoreSpec store, String by) {
+    return Change.newBuilder().setBy(by).setRegister(Placement.of(store)).build();
   }
 }

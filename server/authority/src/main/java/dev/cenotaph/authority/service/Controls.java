@@ -58,7 +58,7 @@ public final class Controls {
 
   /** Like {@link Authority#register}, for a store that the nodes' configuration lacks. */
   public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, String by) {
-    Change.Builder change = Bootstrap.registration(store.name(), store.shards(), by).toBuilder();
+    Change.Builder change = Bootstrap.registration(store, by).toBuilder();
     change.getRegisterBuilder().setNewcomer(newcomer);
     return access.acknowledge(change.build()).thenAccept(outcome -> {});
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Lease;
@@ -65,7 +66,7 @@ final class Leases {
   private final Map<HolderName, Holder> holders = new HashMap<>();
   private final Deque<Applied> unvouched = new ArrayDeque<>();
 
-  /** Since this node started: the position that each store node has in all its processes. */
+  /** Since this node started: the position that each copy has in all its processes. */
   private final Map<String, Long> reportedByAll = new ConcurrentHashMap<>();
 
   private volatile boolean holdingBack;
@@ -92,7 +93,7 @@ final class Leases {
    * @return whether a lease holder has reported a new position
    */
   boolean answering(BarrierRequest request, Replica replica) {
-    String node = request.getFrom().getNode();
+    String node = CopyId.of(request.getFrom()).name();
     long reported = request.getPosition() - request.getLease().getUninstalled();
     if (!request.getLease().getEarlierMayHold()
         && reported > reportedByAll.getOrDefault(node, 0L)) {

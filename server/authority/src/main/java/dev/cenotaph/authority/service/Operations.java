@@ -212,9 +212,7 @@ final class Operations implements Authority {
     checkArgument(shards <= MAX_SHARDS, "A store has at most %s shards", MAX_SHARDS);
     // The registry does not care about the kind. The spec is here for its rules on the rest.
     StoreSpec spec = new StoreSpec(store, StoreKind.KEY_VALUE, shards, null);
-    return access
-        .acknowledge(Bootstrap.registration(spec.name(), spec.shards(), by))
-        .thenAccept(outcome -> {});
+    return access.acknowledge(Bootstrap.registration(spec, by)).thenAccept(outcome -> {});
   }
 
   @Override

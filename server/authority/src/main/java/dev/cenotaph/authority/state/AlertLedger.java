@@ -39,7 +39,7 @@ final class AlertLedger {
 
   /** Takes in a receipt's reports, which the records and {@code node} already include. */
   void reported(Member member, NodeState node, List<SweepReport> reports, long atMs) {
-    Predicate<Alert> here = alert -> alert.getNode().equals(member.name()) && !alert.hasFault();
+    Predicate<Alert> here = alert -> isOf(member, alert) && !alert.hasFault();
     clear(here.and(alert -> node.confirmed().contains(alert.getErasureId())), atMs);
     for (SweepReport report : reports) {
       long position = report.getPosition();
@@ -54,13 +54,7 @@ final class AlertLedger {
           && records.totals(member.number(), position).getFailedAttempts() >= FAILURES
           && !node.confirmed().contains(position)) {
         Alert.Builder alert =
-            Alert.newBuilder()
-                .setNumber(events.count() + 1)
-                .setErasureId(position)
-                .setSubject(log.get(position).getSubject())
-                .setStore(member.store().getStore())
-                .setNode(member.name())
-                .setRaisedAtMs(atMs);
+            next(member, atMs).setErasureId(position).setSubject(log.get(position).getSubject());
         events.add(event("alert_raised", alert.build(), atMs));
         open.add(alert.build());
       }
@@ -69,7 +63,7 @@ final class AlertLedger {
 
   /** Takes in all the faults that a node has now. */
   void faulted(Member member, List<StoreFault> faults, long atMs) {
-    Predicate<Alert> here = alert -> alert.getNode().equals(member.name()) && alert.hasFault();
+    Predicate<Alert> here = alert -> isOf(member, alert) && alert.hasFault();
     clear(
         here.and(
             alert -> faults.stream().noneMatch(fault -> StoreFaults.same(fault, alert.getFault()))),
@@ -78,14 +72,7 @@ final class AlertLedger {
       if (open.stream()
           .filter(here)
           .noneMatch(alert -> StoreFaults.same(fault, alert.getFault()))) {
-        Alert alert =
-            Alert.newBuilder()
-                .setNumber(events.count() + 1)
-                .setFault(fault)
-                .setStore(member.store().getStore())
-                .setNode(member.name())
-                .setRaisedAtMs(atMs)
-                .build();
+        Alert alert = next(member, atMs).setFault(fault).build();
         events.add(event("alert_raised", alert, atMs));
         open.add(alert);
       }
@@ -94,6 +81,24 @@ final class AlertLedger {
 
   void retired(String store, long atMs) {
     clear(alert -> alert.getStore().equals(store), atMs);
+  }
+
+  void writtenOff(Member member, long atMs) {
+    clear(alert -> isOf(member, alert), atMs);
+  }
+
+  private Alert.Builder next(Member member, long atMs) {
+    Alert.Builder alert =
+        Alert.newBuilder()
+            .setNumber(events.count() + 1)
+            .setStore(member.store().getStore())
+            .setNode(member.name())
+            .setRaisedAtMs(atMs);
+    return member.id().isImplied() ? alert : alert.setShard(member.shard());
+  }
+
+  private static boolean isOf(Member member, Alert alert) {
+    return CopyId.of(alert).equals(member.id());
   }
 
   private void clear(Predicate<Alert> over, long atMs) {

@@ -1,13 +1,15 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.Fence;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Counts the fence log entries that each node of a store has yet to confirm. A shard confirms other
+ * Counts the fence log entries that each copy in a store has yet to confirm. A shard confirms other
  * shards' entries lazily, so the newest of those are left out. Older ones are counted, which bounds
  * how much of the log is read.
  */
@@ -16,21 +18,31 @@ final class Backlogs {
 
   private Backlogs() {}
 
-  /** In shard order, as {@code shards} is, for a log that ends at {@code end}. */
-  static long[] of(ShardMap map, List<NodeState> shards, FenceLog log, long end) {
-    List<Positions> confirmed = shards.stream().map(NodeState::confirmed).toList();
-    long settled = confirmed.stream().mapToLong(Positions::watermark).min().orElse(end);
-    long unread = shards.size() == 1 ? end : Math.min(end, Math.max(settled, end - NEWEST_READ));
-    long[] owed = new long[shards.size()];
+  /** For each copy that is not written off, by its number, in a log that ends at {@code end}. */
+  static Map<Integer, Long> of(StoreCopies copies, List<NodeState> nodes, FenceLog log, long end) {
+    long settled =
+        copies.counted().stream()
+            .mapToLong(member -> nodes.get(member.number()).confirmed().watermark())
+            .min()
+            .orElse(end);
+    long unread =
+        copies.store().getShards() == 1 ? end : Math.min(end, Math.max(settled, end - NEWEST_READ));
+    Map<Integer, Long> owed = new HashMap<>();
+    for (Member member : copies.counted()) {
+      NodeState node = nodes.get(member.number());
+      Positions withdrawn = node.progress().minus(node.confirmed());
+      owed.put(
+          member.number(),
+          Positions.range(1, unread).minus(node.progress()).size() + withdrawn.size());
+    }
     long position = unread;
     for (Fence fence : log.read(unread + 1, end)) {
-      int owner = map.shardOf(fence.getSubject());
-      owed[owner] += shards.get(owner).progress().contains(++position) ? 0 : 1;
-    }
-    for (int shard = 0; shard < owed.length; shard++) {
-      Positions progress = shards.get(shard).progress();
-      Positions withdrawn = progress.minus(confirmed.get(shard));
-      owed[shard] += Positions.range(1, unread).minus(progress).size() + withdrawn.size();
+      position++;
+      for (Member owner : copies.counted(copies.shardOf(fence.getSubject()))) {
+        if (!nodes.get(owner.number()).progress().contains(position)) {
+          owed.merge(owner.number(), 1L, Long::sum);
+        }
+      }
     }
     return owed;
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.ControlRecords.Index;
+import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
@@ -124,6 +125,13 @@ public final class Catalog {
                 duty -> duty.store().getRegistered().getPosition() >= history.lowest(2).last());
   }
 
+  private static List<String> pendingNodes(List<Duty> duties) {
+    return duties.stream()
+        .filter(Duty::pending)
+        .flatMap(duty -> duty.copies().pending().map(Member::name).distinct().sorted())
+        .toList();
+  }
+
   private Erasure.Builder summary(Entry entry, List<Duty> duties) {
     Positions history = of(entry.subject);
     Erasure.Builder erasure =
@@ -134,6 +142,11 @@ public final class Catalog {
             .setRequestedBy(entry.intent.getBy())
             .setRequestedAtMs(entry.intent.getAtMs())
             .addAllPendingStores(duties.stream().filter(Duty::pending).map(Duty::name).toList())
+            .addAllPendingNodes(pendingNodes(duties))
+            .addAllWrittenOffDisks(
+                duties.stream()
+                    .flatMap(duty -> ErasureHistories.writtenOff(duty.copies()))
+                    .toList())
             .addAllUnconfirmedStores(
                 duties.stream().filter(Duty::unconfirmed).map(Duty::name).toList())
             .setNothingFound(!sweptTogether(history, duties) && completion.nothingFound(duties));

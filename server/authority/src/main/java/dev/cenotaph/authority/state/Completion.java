@@ -1,43 +1,83 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.base.Suppliers;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.SweepTotals;
-import dev.cenotaph.authority.state.v1.Verification;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.StoreProgress;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Works out which stores an erasure waits for. Completion is never stored: it follows from the
- * registry and from the progress of the one node in each store that owns the subject.
+ * registry and from the progress of each copy, in each store, of the shard that owns the subject.
+ * Any thread may call.
  */
-record Completion(Registry registry, List<NodeState> nodes, ProgressTable records) {
+final class Completion {
   private static final long NEVER = Long.MAX_VALUE;
 
+  private final Registry registry;
+  private final List<NodeState> nodes;
+  private final ProgressTable records;
+
+  /** For each store, in order, the confirmations that any copy has taken back. */
+  private final Supplier<List<Positions>> withheld = Suppliers.memoize(this::findWithheld);
+
+  Completion(Registry registry, List<NodeState> nodes, ProgressTable records) {
+    this.registry = registry;
+    this.nodes = nodes;
+    this.records = records;
+  }
+
   /** A store that must confirm an erasure, or would have to if it were not retired. */
-  record Duty(Registration store, int node, long position, boolean confirmed) {
+  record Duty(ResponsibleCopies copies, boolean confirmed) {
+    Registration store() {
+      return copies.copies().store();
+    }
+
+    long position() {
+      return copies.position();
+    }
+
     boolean pending() {
-      return !confirmed && !store.hasRetired();
+      return !confirmed && !store().hasRetired();
     }
 
     /**
      * Whether the store was retired without confirming, so that what it holds will never be known.
      */
     boolean unconfirmed() {
-      return !confirmed && store.hasRetired();
+      return !confirmed && store().hasRetired();
     }
 
     String name() {
-      return store.getStore();
+      return store().getStore();
     }
+  }
+
+  Registry registry() {
+    return registry;
+  }
+
+  List<NodeState> nodes() {
+    return nodes;
+  }
+
+  ProgressTable records() {
+    return records;
   }
 
   /** Whether the erasure is complete. It reads only memory, and never the table. */
   boolean isComplete(long position, String subject) {
-    for (Registration store : registry.stores()) {
-      if (!store.hasRetired() && duty(store, position, subject).pending()) {
+    for (int i = 0; i < registry.copies().size(); i++) {
+      StoreCopies copies = registry.copies().get(i);
+      if (!copies.store().hasRetired() && !stands(i, copies.shardOf(subject), position)) {
         return false;
       }
     }
@@ -46,15 +86,17 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
 
   /** One duty for every store, whenever it was registered or retired. */
   List<Duty> duties(long position, String subject) {
-    return registry.stores().stream().map(store -> duty(store, position, subject)).toList();
+    return IntStream.range(0, registry.copies().size())
+        .mapToObj(store -> duty(store, position, subject))
+        .toList();
   }
 
   /** The duties without those of stores that were registered after the others had all ended. */
   List<Duty> withoutLateStores(List<Duty> duties) {
     for (int i = 0; i < duties.size(); i++) {
-      Stamp registered = duties.get(i).store.getRegistered();
+      Stamp registered = duties.get(i).store().getRegistered();
       List<Duty> earlier = duties.subList(0, i);
-      if (duties.get(i).position <= registered.getPosition()
+      if (duties.get(i).position() <= registered.getPosition()
           && earlier.stream().allMatch(duty -> endedBefore(duty, registered.getRevision()))) {
         return earlier;
       }
@@ -71,7 +113,7 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
       // A lapse can have kept the erasure open until the next store was registered.
       if (atMs == endedAtMs
           || stores == duties.size()
-          || atMs <= duties.get(stores).store.getRegistered().getIntent().getAtMs()) {
+          || atMs <= duties.get(stores).store().getRegistered().getIntent().getAtMs()) {
         return atMs == NEVER ? 0 : atMs;
       }
     }
@@ -81,61 +123,61 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
   boolean nothingFound(List<Duty> duties) {
     return duties.stream().noneMatch(Duty::pending)
         && duties.stream().anyMatch(Duty::confirmed)
-        && duties.stream().allMatch(this::foundNothing);
+        && duties.stream()
+            .allMatch(duty -> new RowCounts(duty.copies).foundNothing(duty.confirmed));
   }
 
   StoreProgress progress(Duty duty) {
-    SweepTotals totals = records.totals(duty.node, duty.position);
-    ResponsibleNodes responsible = responsible(duty);
-    List<Lapse> lapses = responsible.lapses();
+    RowCounts counts = new RowCounts(duty.copies);
+    List<Lapse> lapses = duty.copies.lapses();
+    List<Member> waitedFor =
+        duty.copies.pending().filter(member -> member.shard() == duty.copies.shard()).toList();
+    // The attempts shown are those of the copy that has failed most, of any that hold the store up.
+    SweepTotals totals =
+        (waitedFor.isEmpty() ? duty.copies.owners() : waitedFor)
+            .stream()
+                .map(counts::totals)
+                .max(Comparator.comparingInt(SweepTotals::getFailedAttempts))
+                .orElseThrow();
     return StoreProgress.newBuilder()
-        .setRowsRemoved(
-            everConfirmed(duty)
-                ? Math.max(totals.getRowsRemoved(), totals.getRowsHeld())
-                : totals.getRowsRemoved())
-        .setCountExact(countExact(duty, totals, lapses))
+        .setRowsRemoved(counts.removed())
+        .setCountExact(duty.confirmed && counts.exact())
         .setAttempts(totals.getFailedAttempts() + (duty.confirmed ? 1 : 0))
         .setLastError(totals.getLastError())
         .setVerifiedAtMs(duty.confirmed ? verifiedAtMs(duty, lapses) : 0)
-        .setPurgedAtMs(responsible.purgedAtMs())
+        .setPurgedAtMs(duty.copies.purgedAtMs())
         .setLapses(lapses.size())
         .setRetryAtMs(duty.pending() ? totals.getRetryAtMs() : 0)
-        .setRetired(duty.store.hasRetired())
+        .setRetired(duty.store().hasRetired())
         .build();
   }
 
-  private boolean foundNothing(Duty duty) {
-    SweepTotals totals = records.totals(duty.node, duty.position);
-    if (totals.getRowsRemoved() > 0 || totals.getRowsHeld() > 0) {
-      return false;
-    }
-    return (!everConfirmed(duty) || countExact(duty, totals, responsible(duty).lapses()))
-        && !Leftover.everHeldRows(records.inspections().leftovers(duty.node, duty.position));
-  }
-
-  /** The patrol removes what it finds without a report, so a lapse leaves a lower bound. */
-  private boolean countExact(Duty duty, SweepTotals totals, List<Lapse> lapses) {
-    if (!duty.confirmed || !lapses.isEmpty()) {
-      return false;
-    }
-    long countedFrom = verification(duty).getCountedFrom();
-    return totals.getHeldExact() || (countedFrom != 0 && countedFrom <= duty.position);
-  }
-
-  /** When the store first confirmed, or else was retired. */
+  /** When the store first waited for no copy, or else was retired. */
   private long endedAtMs(Duty duty) {
-    return everConfirmed(duty) ? verification(duty).getAtMs() : retiredAtMs(duty);
+    return duty.copies
+        .firstAsked()
+        .mapToLong(member -> endedAtMs(duty, member))
+        .max()
+        .orElseThrow();
+  }
+
+  private static long endedAtMs(Duty duty, Member member) {
+    if (duty.copies.everConfirmed(member)) {
+      return duty.copies.verification(member).getAtMs();
+    }
+    return member.writtenOff()
+        ? member.copy().getWrittenOff().getStamp().getIntent().getAtMs()
+        : retiredAtMs(duty);
   }
 
   /** The first time, from one on, at which none of these stores had an open lapse. */
   private long afterLapses(List<Duty> duties, long fromMs) {
     long atMs = fromMs;
     for (Duty duty : duties) {
-      for (Lapse lapse : responsible(duty).lapses()) {
-        long endMs =
-            lapse.getVerifiedAgainAtMs() == 0 ? retiredAtMs(duty) : lapse.getVerifiedAgainAtMs();
+      for (Lapse lapse : duty.copies.lapses()) {
+        long closedAtMs = Math.max(lapse.getVerifiedAgainAtMs(), lapse.getWrittenOffAtMs());
         if (lapse.getFoundAtMs() < fromMs) {
-          atMs = Math.max(atMs, endMs);
+          atMs = Math.max(atMs, closedAtMs == 0 ? retiredAtMs(duty) : closedAtMs);
         }
       }
     }
@@ -143,45 +185,74 @@ record Completion(Registry registry, List<NodeState> nodes, ProgressTable record
   }
 
   private static long retiredAtMs(Duty duty) {
-    return duty.store.hasRetired() ? duty.store.getRetired().getIntent().getAtMs() : NEVER;
+    return duty.store().hasRetired() ? duty.store().getRetired().getIntent().getAtMs() : NEVER;
   }
 
-  private boolean everConfirmed(Duty duty) {
-    return nodes.get(duty.node).progress().contains(duty.position);
-  }
-
-  private ResponsibleNodes responsible(Duty duty) {
-    return new ResponsibleNodes(new Member(duty.node, duty.store), duty.position, nodes, records);
-  }
-
-  private Duty duty(Registration store, long position, String subject) {
-    Member owner = Registry.owner(store, subject);
+  private Duty duty(int store, long position, String subject) {
+    StoreCopies copies = registry.copies().get(store);
+    ResponsibleCopies responsible =
+        new ResponsibleCopies(copies, copies.shardOf(subject), position, nodes, records);
     return new Duty(
-        store,
-        owner.number(),
-        position,
-        new ResponsibleNodes(owner, position, nodes, records).confirmed());
-  }
-
-  private long verifiedAtMs(Duty duty, List<Lapse> lapses) {
-    // The table may already hold a later lapse than this view knows of, which is still open.
-    return lapses.stream()
-        .map(Lapse::getVerifiedAgainAtMs)
-        .filter(atMs -> atMs != 0)
-        .max(Long::compare)
-        .orElseGet(() -> verification(duty).getAtMs());
+        responsible,
+        stands(store, responsible.shard(), position) && !retiredWithKeptRows(responsible));
   }
 
   /**
-   * Whether the duty ended before a revision. It uses the first confirmation, and compares
+   * Whether every copy of the shard has confirmed, and no copy of the store has taken that back.
+   */
+  private boolean stands(int store, int shard, long position) {
+    for (Member member : registry.copies().get(store).counted(shard)) {
+      if (!nodes.get(member.number()).covers(position)) {
+        return false;
+      }
+    }
+    return !withheld.get().get(store).contains(position);
+  }
+
+  private List<Positions> findWithheld() {
+    List<Positions> stores = new ArrayList<>();
+    for (StoreCopies copies : registry.copies()) {
+      Positions any = Positions.NONE;
+      for (Member member : copies.counted()) {
+        CustodyState kept = nodes.get(member.number()).kept();
+        if (!kept.lapsed().isEmpty() || !kept.doubted().isEmpty()) {
+          any = any.plus(kept.withheld());
+        }
+      }
+      stores.add(any);
+    }
+    return stores;
+  }
+
+  /** Such a store never counted zero, and nobody will see the rows go. */
+  private boolean retiredWithKeptRows(ResponsibleCopies responsible) {
+    return responsible.copies().store().hasRetired()
+        && records
+                .inspections()
+                .leftovers(responsible.decisive().number(), responsible.position())
+                .getRetainedCount()
+            > 0;
+  }
+
+  private static long verifiedAtMs(Duty duty, List<Lapse> lapses) {
+    // The table may already hold a later lapse than this view knows of, which is still open.
+    return lapses.stream()
+        .mapToLong(Lapse::getVerifiedAgainAtMs)
+        .reduce(duty.copies.verification(duty.copies.decisive()).getAtMs(), Math::max);
+  }
+
+  /**
+   * Whether the duty ended before a revision. It uses the first confirmations, and compares
    * revisions because clocks may be out of order.
    */
   private boolean endedBefore(Duty duty, long revision) {
-    return (duty.store.hasRetired() && duty.store.getRetired().getRevision() < revision)
-        || (everConfirmed(duty) && verification(duty).getRevision() < revision);
+    return (duty.store().hasRetired() && duty.store().getRetired().getRevision() < revision)
+        || duty.copies.firstAsked().allMatch(member -> endedBefore(duty, member, revision));
   }
 
-  private Verification verification(Duty duty) {
-    return records.verification(duty.node, duty.position);
+  private static boolean endedBefore(Duty duty, Member member, long revision) {
+    return duty.copies.everConfirmed(member)
+        ? duty.copies.verification(member).getRevision() < revision
+        : member.writtenOff() && member.copy().getWrittenOff().getStamp().getRevision() < revision;
   }
 }

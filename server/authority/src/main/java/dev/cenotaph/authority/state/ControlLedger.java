@@ -7,6 +7,7 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.SavedControls;
+import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +31,14 @@ final class ControlLedger {
    *
    * @param append adds entries to the fence log
    * @param revise raises the revision, and gives it
+   * @param writeOff stops waiting for a node's copies
    */
   record Host(
       FenceLog log,
       DirectiveLedger orders,
       BiConsumer<List<Fence>, Intent> append,
-      LongSupplier revise) {}
+      LongSupplier revise,
+      BiFunction<WriteOff, Intent, Outcome.Builder> writeOff) {}
 
   private final Host host;
   private final ControlRecords records;
@@ -185,6 +189,7 @@ final class ControlLedger {
       case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision);
       case SWEEPS ->
           new SweepOrders(host.orders, events).apply(control.getSweeps(), registry, intent);
+      case WRITE_OFF -> host.writeOff.apply(control.getWriteOff(), intent);
       case AUDITED -> {
         audited = Math.max(audited, control.getAudited());
         yield Outcome.newBuilder();

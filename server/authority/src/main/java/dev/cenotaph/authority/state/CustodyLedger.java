@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.PatrolPass;
 import dev.cenotaph.protocol.v1.PositionSet;
 import dev.cenotaph.protocol.v1.Recheck;
+import dev.cenotaph.protocol.v1.RecheckResult;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.List;
 
@@ -104,11 +105,32 @@ final class CustodyLedger {
     return node.keeping(next);
   }
 
-  NodeState observed(Member member, NodeState node, Observation seen) {
+  /** Ends a written-off copy's lapses, which nobody will verify again. */
+  void writtenOff(Member member, NodeState node, long atMs) {
+    node.kept().lapsed().stream()
+        .mapToObj(position -> records.lastLapse(member.number(), position))
+        .forEach(lapse -> records.updateLapse(lapse.toBuilder().setWrittenOffAtMs(atMs).build()));
+  }
+
+  /**
+   * A written-off disk that is running again cannot clear its name. It can only show that it holds
+   * more than was thought.
+   */
+  static NodeState afterWriteOff(NodeState node, List<Observation> observations) {
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    Positions purged = node.kept().purged();
+    for (Observation seen : observations) {
+      purged = purged.minus(positions(seen.getFound().getFindsList()));
+    }
+    return node.keeping(next.setPurged(purged.toMessage()));
+  }
+
+  /** {@code shard} has the copies of the member's shard that are not written off. */
+  NodeState observed(Member member, List<Member> shard, NodeState node, Observation seen) {
     NodeCustody.Builder next = node.kept().record().toBuilder();
     switch (seen.getKindCase()) {
       case FOUND -> found(member, node, seen, next);
-      case RECHECKED -> rechecked(member, node, seen);
+      case RECHECKED -> rechecked(member, shard, node, seen);
       case PURGED -> purged(member, node, seen, next);
       case PATROLLING -> next.setPass(seen.getPatrolling());
       case PATROLLED ->
@@ -168,11 +190,15 @@ final class CustodyLedger {
                 .build());
       }
     }
-    Positions found = Positions.of(finds.stream().mapToLong(Find::getPosition).toArray());
+    Positions found = positions(finds);
     next.setLapsed(kept.lapsed().plus(found).toMessage())
         .setEverLapsed(kept.everLapsed().plus(found).toMessage())
         .setPurged(kept.purged().minus(found).toMessage());
     soilPasses(next, found);
+  }
+
+  private static Positions positions(List<Find> finds) {
+    return Positions.of(finds.stream().mapToLong(Find::getPosition).toArray());
   }
 
   /** Says that no pass so far is clean for these erasures. */
@@ -185,7 +211,7 @@ final class CustodyLedger {
     }
   }
 
-  private void rechecked(Member member, NodeState node, Observation seen) {
+  private void rechecked(Member member, List<Member> shard, NodeState node, Observation seen) {
     Recheck last = records.recheck(member.number(), seen.getRechecked().getPosition());
     if (seen.getRechecked().getNumber() > last.getResult().getNumber()) {
       records.putRecheck(
@@ -197,7 +223,12 @@ final class CustodyLedger {
               .setTimes(last.getTimes() + 1)
               .build());
     }
-    orders.recheckAnswered(member.store().getStore(), seen.getRechecked().getNumber());
+    RecheckResult answer = seen.getRechecked();
+    if (shard.stream()
+        .map(copy -> records.recheck(copy.number(), answer.getPosition()))
+        .allMatch(latest -> latest.getResult().getNumber() >= answer.getNumber())) {
+      orders.recheckAnswered(member.store().getStore(), answer.getNumber());
+    }
   }
 
   private void purged(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {

@@ -23,6 +23,11 @@ record CustodyState(
         Positions.from(record.getPurged()));
   }
 
+  /** All that it {@link #withholds}. */
+  Positions withheld() {
+    return lapsed.plus(doubted);
+  }
+
   /** Whether the node's store must not be shown as having confirmed a position. */
   boolean withholds(long position) {
     return lapsed.contains(position) || doubted.contains(position);

@@ -1,40 +1,132 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Verification;
+import dev.cenotaph.authority.state.v1.WrittenOff;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.HeldBackup;
 import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.NodeCustody;
+import dev.cenotaph.protocol.v1.PatrolPass;
 import dev.cenotaph.protocol.v1.Recheck;
+import dev.cenotaph.protocol.v1.RecheckResult;
 import dev.cenotaph.protocol.v1.RestoreRecord;
+import dev.cenotaph.protocol.v1.WrittenOffDisk;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** Builds one erasure's history in a store from its nodes' progress and custody records. */
+/** Builds one erasure's history in a store from its copies' progress and custody records. */
 final class ErasureHistories {
+  /** A store's recheck is as old as its slowest copy's, and otherwise as bad as its worst. */
+  private static final Comparator<Recheck> WORST_FIRST =
+      Comparator.comparing(
+          Recheck::getResult,
+          Comparator.comparingLong(RecheckResult::getNumber)
+              .thenComparing(result -> result.getError().isEmpty())
+              .thenComparingLong(result -> -result.getRows()));
+
   private ErasureHistories() {}
 
-  static Aftermath of(ResponsibleNodes responsible) {
-    Member member = responsible.owner();
+  static Aftermath of(Duty duty) {
+    ResponsibleCopies responsible = duty.copies();
+    Aftermath.Builder out =
+        of(responsible, responsible.decisive()).toBuilder()
+            .clearShard()
+            .clearRowsRemoved()
+            .clearExempt()
+            .clearWrittenOffAtMs()
+            .clearLapses()
+            .clearRecheck()
+            .clearRestores()
+            .clearCleanPatrol()
+            .clearBackups()
+            .addAllLapses(responsible.lapses())
+            .setPurgedAtMs(responsible.purgedAtMs());
+    out.getAccountBuilder().setConfirmed(duty.confirmed());
+    List<Member> holders = responsible.holders().toList();
+    List<Aftermath> owners = new ArrayList<>();
+    for (Member member : responsible.all().toList()) {
+      Aftermath copy = of(responsible, member);
+      out.addCopies(copy).addAllBackups(copy.getBackupsList());
+      if (member.shard() == responsible.shard()) {
+        out.addAllRestores(copy.getRestoresList());
+        if (holders.contains(member)) {
+          owners.add(copy);
+        }
+      }
+    }
+    owners.stream()
+        .map(Aftermath::getRecheck)
+        .min(WORST_FIRST)
+        .filter(Recheck::hasResult)
+        .ifPresent(out::setRecheck);
+    if (duty.confirmed() && owners.stream().allMatch(Aftermath::hasCleanPatrol)) {
+      owners.stream()
+          .map(Aftermath::getCleanPatrol)
+          .min(Comparator.comparingLong(PatrolPass::getEndedAtMs))
+          .ifPresent(out::setCleanPatrol);
+    }
+    return out.build();
+  }
+
+  /** The written-off disks that had not purged an erasure from their files and their backups. */
+  static Stream<WrittenOffDisk> writtenOff(ResponsibleCopies responsible) {
+    if (responsible.copies().all().size() == responsible.copies().counted().size()) {
+      return Stream.empty();
+    }
+    return responsible
+        .all()
+        .filter(Member::writtenOff)
+        .filter(
+            member ->
+                responsible.purgedAtMs(member) == 0
+                    || of(responsible, member).getBackupsList().stream()
+                        .anyMatch(backup -> backup.getScrubbedAtMs() == 0))
+        .map(member -> disk(member, responsible.state(member)));
+  }
+
+  /** Only for a copy that is written off. */
+  static WrittenOffDisk disk(Member member, NodeState node) {
+    WrittenOff off = member.copy().getWrittenOff();
+    return WrittenOffDisk.newBuilder()
+        .setStore(member.store().getStore())
+        .setNode(member.name())
+        .setShard(member.shard())
+        .setDiskId(node.disk().id())
+        .setAtMs(off.getStamp().getIntent().getAtMs())
+        .setBy(off.getStamp().getIntent().getBy())
+        .setReason(off.getReason())
+        .setWipedAtMs(off.getWipedAtMs())
+        .build();
+  }
+
+  private static Aftermath of(ResponsibleCopies responsible, Member member) {
     long position = responsible.position();
     ProgressTable records = responsible.records();
-    NodeState node = responsible.nodes().get(member.number());
+    NodeState node = responsible.state(member);
     CustodyRecords custody = records.custody();
     NodeCustody kept = node.kept().record();
+    WrittenOff off = member.copy().getWrittenOff();
+    boolean confirmed = responsible.everConfirmed(member) && !node.kept().withholds(position);
     Aftermath.Builder out =
         Aftermath.newBuilder()
             .setStore(member.store().getStore())
             .setNode(member.name())
-            .addAllLapses(responsible.lapses())
+            .setShard(member.shard())
+            .setRowsRemoved(new RowCounts(responsible).removed(member))
+            .setExempt(node.disk().exempt().contains(position))
+            .setWrittenOffAtMs(off.getStamp().getIntent().getAtMs())
+            .addAllLapses(responsible.lapses(member))
             .setAccount(
-                records
-                    .inspections()
-                    .account(member.number(), position)
-                    .setConfirmed(responsible.confirmed()))
-            .setPurgedAtMs(responsible.purgedAtMs());
-    if (node.progress().contains(position)) {
-      Verification first = records.verification(member.number(), position);
+                records.inspections().account(member.number(), position).setConfirmed(confirmed))
+            .setPurgedAtMs(responsible.purgedAtMs(member));
+    if (responsible.everConfirmed(member)) {
+      Verification first = responsible.verification(member);
       out.setFirstVerifiedAtMs(first.getAtMs()).setFirstVerifiedIncarnation(first.getIncarnation());
     }
     Recheck recheck = custody.recheck(member.number(), position);
@@ -46,11 +138,12 @@ final class ErasureHistories {
         out.addRestores(restore.toBuilder().clearRewound());
       }
     }
-    if (responsible.confirmed()
-        && Positions.from(kept.getLastPass().getClean()).contains(position)) {
+    if (confirmed && Positions.from(kept.getLastPass().getClean()).contains(position)) {
       out.setCleanPatrol(kept.getLastPass().toBuilder().clearClean());
     }
-    kept.getBackups().getBackupsList().forEach(backup -> addBackup(out, backup, position));
+    if (off.getWipedAtMs() == 0) {
+      kept.getBackups().getBackupsList().forEach(backup -> addBackup(out, backup, position));
+    }
     return out.build();
   }
 
@@ -73,6 +166,7 @@ final class ErasureHistories {
     if (predates || !purged) {
       out.addBackups(
           HeldBackup.newBuilder()
+              .setNode(out.getNode())
               .setId(backup.getId())
               .setTakenAtMs(backup.getTakenAtMs())
               .setExpiresAtMs(backup.getExpiresAtMs())

@@ -10,11 +10,13 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
+import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
@@ -29,7 +31,10 @@ import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Applies the fence group's commands, one at a time, in the same way on every node. A command's
@@ -47,6 +52,7 @@ public final class FenceState {
   private final FenceLog log;
   private final ProgressTable records;
   private final NodeLedger nodes;
+  private final CopyLedger copies;
   private final InspectionLedger inspections;
   private final DirectiveLedger orders;
   private final CustodyLedger custody;
@@ -82,9 +88,10 @@ public final class FenceState {
         new ControlLedger(
             summary.getControls(),
             table,
-            new ControlLedger.Host(log, orders, this::append, () -> ++revision));
+            new ControlLedger.Host(log, orders, this::append, () -> ++revision, this::writeOff));
     inspections = new InspectionLedger(records, log, orders, controls);
     nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());
+    copies = new CopyLedger(nodes, custody, controls, this::stamp);
     view = newView();
   }
 
@@ -141,6 +148,7 @@ public final class FenceState {
                   ReceiptReply.newBuilder()
                       .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
       case REGISTER -> register(change.getRegister(), intent);
+      case ADD_COPIES -> addCopies(change.getAddCopies(), intent);
       case RETIRE -> retire(change.getRetire(), intent);
       case PURGE -> purge(change.getPurge(), change.getCountsPurge());
       case RECHECK -> recheck(change.getRecheck());
@@ -186,7 +194,7 @@ public final class FenceState {
   }
 
   private StartReply.Builder start(StartRequest request, long atMs) {
-    Member member = registry.member(request.getNode());
+    Member member = registry.member(CopyId.of(request));
     if (member == null || member.store().hasRetired()) {
       return StartReply.newBuilder().setHead(log.head()).setStanding(Standing.UNREGISTERED);
     }
@@ -195,15 +203,22 @@ public final class FenceState {
           .setStanding(Standing.MISCONFIGURED)
           .setShards(member.store().getShards());
     }
+    if (nodes.accepts(member, request)) {
+      Registration store = copies.started(registry.copiesOf(member.store()), member, request, atMs);
+      if (!store.equals(member.store())) {
+        registry = registry.with(store);
+        member = Objects.requireNonNull(registry.member(member.id()));
+      }
+    }
     return nodes
         .start(member, request, atMs, () -> revision++)
         .setHead(log.head())
         .setEra(epoch.number())
-        .setRegisteredAt(Math.max(member.store().getRegistered().getPosition(), epoch.position()));
+        .setRegisteredAt(Math.max(member.registered().getPosition(), epoch.position()));
   }
 
   private Standing confirm(Receipt receipt, long atMs) {
-    Member member = registry.member(receipt.getFrom().getNode());
+    Member member = registry.member(CopyId.of(receipt.getFrom()));
     if (member == null || member.store().hasRetired()) {
       return Standing.UNREGISTERED;
     }
@@ -213,18 +228,25 @@ public final class FenceState {
     if (Registry.disagrees(member.store(), receipt.getFrom().getShards())) {
       return Standing.MISCONFIGURED;
     }
-    return nodes.confirm(member, receipt, atMs, revision);
+    List<Member> shard = registry.copiesOf(member.store()).counted(member.shard());
+    return nodes.confirm(member, shard, receipt, atMs, revision);
   }
 
   private Outcome.Builder register(Register request, Intent intent) {
     Registration known = registry.store(request.getStore());
     if (known == null) {
+      List<Place> places =
+          request.getPlacesCount() == 0
+              ? StoreCopies.onePerShard(request.getShards())
+              : request.getPlacesList();
+      int first = nodes.add(Collections.nCopies(places.size(), NodeState.NEW));
       registry =
           registry.with(
               Registration.newBuilder()
                   .setStore(request.getStore())
                   .setShards(request.getShards())
-                  .setFirstNode(nodes.add(request.getShards()))
+                  .setFirstNode(first)
+                  .addAllCopies(StoreCopies.numbered(places, first))
                   .setRegistered(stamp(intent))
                   .build());
     } else if (known.hasRetired()) {
@@ -234,6 +256,31 @@ public final class FenceState {
           "Store " + known.getStore() + " has " + known.getShards() + " shards, which is fixed");
     }
     controls.registered(request, intent);
+    return Outcome.newBuilder();
+  }
+
+  private Outcome.Builder addCopies(Register request, Intent intent) {
+    Registration known = registry.store(request.getStore());
+    if (known == null || known.hasRetired() || known.getShards() != request.getShards()) {
+      return conflict(
+          "No store in service is named %s and has %d shards"
+              .formatted(request.getStore(), request.getShards()));
+    }
+    registry = registry.with(copies.add(registry.copiesOf(known), request.getPlacesList(), intent));
+    return Outcome.newBuilder();
+  }
+
+  private Outcome.Builder writeOff(WriteOff order, Intent intent) {
+    List<Member> members = registry.membersOn(order.getNode());
+    if (members.isEmpty() || members.get(0).store().hasRetired()) {
+      return conflict("No node in service is named " + order.getNode());
+    }
+    StoreCopies store = registry.copiesOf(members.get(0).store());
+    Optional<String> obstacle = CopyLedger.obstacle(store, members);
+    if (obstacle.isPresent()) {
+      return conflict(obstacle.get());
+    }
+    registry = registry.with(copies.writeOff(store, members, order.getReason(), intent));
     return Outcome.newBuilder();
   }
 
@@ -281,7 +328,7 @@ public final class FenceState {
         RecheckOrder.newBuilder().setNumber(++rechecks).setPosition(erasure);
     for (Registration store : registry.active().toList()) {
       orders.addRecheck(
-          store.getStore(), order.setShard(Registry.shardMap(store).shardOf(subject)).build());
+          store.getStore(), order.setShard(registry.copiesOf(store).shardOf(subject)).build());
     }
     return Outcome.newBuilder().setRecheck(order.clearShard());
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Copy;
 import dev.cenotaph.authority.state.v1.Declaration;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -89,7 +90,9 @@ final class InspectionLedger {
       return FenceState.conflict("There is no such store or erasure");
     }
     String subject = log.get(position).getSubject();
-    int node = Registry.owner(store, subject).number();
+    // Only an external store reports spellings, and it has one copy.
+    StoreCopies copies = registry.copiesOf(store);
+    int node = copies.counted(copies.shardOf(subject)).get(0).number();
     Leftovers left = records.leftovers(node, position);
     if (Leftover.isDeclared(left, spelling)) {
       return Outcome.newBuilder();
@@ -138,9 +141,9 @@ final class InspectionLedger {
 
   /** Stops waiting for the rows that a retired store keeps. Their records stay, as evidence. */
   void retired(Registration store, Intent intent) {
-    for (int shard = 0; shard < store.getShards(); shard++) {
+    for (Copy copy : store.getCopiesList()) {
       records.abandon(
-          store.getFirstNode() + shard,
+          copy.getNumber(),
           position -> events.add(event("retention_abandoned", intent, store.getStore(), position)));
     }
   }

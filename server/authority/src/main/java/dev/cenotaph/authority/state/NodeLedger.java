@@ -14,13 +14,12 @@ import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The part of the {@link FenceState} that store nodes' starts and receipts change: each node's
+ * The part of the {@link FenceState} that store nodes' starts and receipts change: each copy's
  * incarnation, progress and longest lease. Its callers have found the node to be in service.
  */
 final class NodeLedger {
@@ -48,7 +47,7 @@ final class NodeLedger {
     longestLeasesMs = ImmutableSortedMap.copyOf(saved.getLongestLeasesMsMap());
   }
 
-  /** A copy, in the order of the nodes' numbers. */
+  /** A copy, in the order of the copies' numbers. */
   List<NodeState> states() {
     return List.copyOf(nodes);
   }
@@ -57,23 +56,41 @@ final class NodeLedger {
     return longestLeasesMs;
   }
 
-  /** Adds a new store's nodes, and gives the number of the first. */
-  int add(int shards) {
+  NodeState get(Member member) {
+    return nodes.get(member.number());
+  }
+
+  void set(Member member, NodeState node) {
+    nodes.set(member.number(), node);
+  }
+
+  /** Adds new copies, and gives the number of the first. */
+  int add(List<NodeState> fresh) {
     int first = nodes.size();
-    nodes.addAll(Collections.nCopies(shards, NodeState.NEW));
+    nodes.addAll(fresh);
     return first;
+  }
+
+  /** Whether a start will be answered {@code CURRENT}. */
+  boolean accepts(Member member, StartRequest request) {
+    NodeState node = get(member);
+    return isCurrent(node, request) || request.getReplaces() == node.incarnation();
+  }
+
+  private static boolean isCurrent(NodeState node, StartRequest request) {
+    return node.incarnation() > 0 && node.bootId() == request.getBootId();
   }
 
   /** Runs {@code incarnated} if this makes a new incarnation. */
   StartReply.Builder start(Member member, StartRequest request, long atMs, Runnable incarnated) {
     NodeState node = nodes.get(member.number());
-    int earlierLeaseMs = longestLeasesMs.getOrDefault(request.getNode(), 0);
-    boolean current = node.incarnation() > 0 && node.bootId() == request.getBootId();
+    int earlierLeaseMs = longestLeasesMs.getOrDefault(member.id().name(), 0);
+    boolean current = isCurrent(node, request);
     if (!current && request.getReplaces() == node.incarnation()) {
       node = custody.started(node.started(request.getBootId()), request, atMs);
       nodes.set(member.number(), node);
       if (request.getLeaseMs() > earlierLeaseMs) {
-        lengthen(Map.of(request.getNode(), request.getLeaseMs()));
+        lengthen(Map.of(member.id().name(), request.getLeaseMs()));
       }
       incarnated.run();
       current = true;
@@ -86,12 +103,14 @@ final class NodeLedger {
         .setCustody(node.kept().record());
   }
 
-  Standing confirm(Member member, Receipt receipt, long atMs, long revision) {
+  Standing confirm(Member member, List<Member> shard, Receipt receipt, long atMs, long revision) {
     NodeState node = nodes.get(member.number());
     if (node.incarnation() == 0 || receipt.getFrom().getNumber() != node.incarnation()) {
       return Standing.SUPERSEDED;
     }
-    if (receipt.getSequence() > node.sequence()) {
+    if (member.writtenOff()) {
+      nodes.set(member.number(), CustodyLedger.afterWriteOff(node, receipt.getObservationsList()));
+    } else if (receipt.getSequence() > node.sequence()) {
       // Ignore confirmations of positions that do not exist yet, or they would count for later
       // erasures.
       Positions logged = Positions.range(1, log.position());
@@ -119,7 +138,7 @@ final class NodeLedger {
       node = custody.verified(member, node, verified, verification.getAtMs());
       node = inspections.verified(member, node, verified, verification.getAtMs());
       for (Observation seen : receipt.getObservationsList()) {
-        node = inspections.observed(member, custody.observed(member, node, seen), seen);
+        node = inspections.observed(member, custody.observed(member, shard, node, seen), seen);
       }
       alerts.reported(member, node, receipt.getReportsList(), atMs);
       nodes.set(member.number(), node);
@@ -136,12 +155,21 @@ final class NodeLedger {
 
   void recovered(Recover recover, Registry registry, long atMs) {
     RecoveryEpoch.adoptRunning(recover.getRunningList(), registry, nodes);
+    Map<String, Integer> leasesMs = new TreeMap<>(recover.getLeasesMsMap());
     for (Registration store : registry.active().toList()) {
-      nodes
-          .subList(store.getFirstNode(), store.getFirstNode() + store.getShards())
-          .replaceAll(node -> custody.recovered(node, log.position(), atMs));
+      for (Member member : registry.copiesOf(store).all()) {
+        set(member, custody.recovered(get(member), log.position(), atMs));
+      }
     }
-    lengthen(recover.getLeasesMsMap());
+    // Each of a node's copies may hold its lease.
+    recover
+        .getLeasesMsMap()
+        .forEach(
+            (node, leaseMs) ->
+                registry
+                    .membersOn(node)
+                    .forEach(member -> leasesMs.merge(member.id().name(), leaseMs, Math::max)));
+    lengthen(leasesMs);
   }
 
   private void lengthen(Map<String, Integer> leasesMs) {

@@ -1,11 +1,12 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.v1.SavedDisk;
 import dev.cenotaph.authority.state.v1.SavedNode;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.NodeCustody;
 
 /**
- * What the authority knows of one store node.
+ * What the authority knows of one copy.
  *
  * @param sequence of the last receipt applied from this incarnation
  * @param progress all that its incarnations have ever confirmed
@@ -16,9 +17,17 @@ record NodeState(
     long sequence,
     long lastReceiptAtMs,
     Positions progress,
-    CustodyState kept) {
+    CustodyState kept,
+    DiskState disk) {
   static final NodeState NEW =
-      new NodeState(0, 0, 0, 0, Positions.NONE, CustodyState.of(NodeCustody.getDefaultInstance()));
+      new NodeState(
+          0,
+          0,
+          0,
+          0,
+          Positions.NONE,
+          CustodyState.of(NodeCustody.getDefaultInstance()),
+          DiskState.NEW);
 
   static NodeState from(SavedNode saved) {
     return new NodeState(
@@ -27,7 +36,8 @@ record NodeState(
         saved.getSequence(),
         saved.getLastReceiptAtMs(),
         Positions.from(saved.getProgress()),
-        CustodyState.of(saved.getCustody()));
+        CustodyState.of(saved.getCustody()),
+        DiskState.of(saved.getDisk()));
   }
 
   SavedNode toMessage() {
@@ -38,26 +48,69 @@ record NodeState(
         .setLastReceiptAtMs(lastReceiptAtMs)
         .setProgress(progress.toMessage())
         .setCustody(kept.record())
+        .setDisk(disk.record())
         .build();
   }
 
   NodeState started(long newBootId) {
-    return new NodeState(incarnation + 1, newBootId, 0, lastReceiptAtMs, progress, kept);
+    return new NodeState(incarnation + 1, newBootId, 0, lastReceiptAtMs, progress, kept, disk);
   }
 
   /** Accepts a process that is already running as the newest incarnation. */
   NodeState adopted(long itsIncarnation, long itsBootId) {
     return new NodeState(
-        Math.max(incarnation, itsIncarnation), itsBootId, 0, lastReceiptAtMs, progress, kept);
+        Math.max(incarnation, itsIncarnation), itsBootId, 0, lastReceiptAtMs, progress, kept, disk);
   }
 
   NodeState confirmed(long newSequence, long atMs, Positions verified) {
-    return new NodeState(incarnation, bootId, newSequence, atMs, progress.plus(verified), kept);
+    return new NodeState(
+        incarnation, bootId, newSequence, atMs, progress.plus(verified), kept, disk);
   }
 
   NodeState keeping(NodeCustody.Builder custody) {
     return new NodeState(
-        incarnation, bootId, sequence, lastReceiptAtMs, progress, CustodyState.of(custody.build()));
+        incarnation,
+        bootId,
+        sequence,
+        lastReceiptAtMs,
+        progress,
+        CustodyState.of(custody.build()),
+        disk);
+  }
+
+  NodeState on(SavedDisk.Builder changed) {
+    return new NodeState(
+        incarnation,
+        bootId,
+        sequence,
+        lastReceiptAtMs,
+        progress,
+        kept,
+        DiskState.of(changed.build()));
+  }
+
+  /**
+   * The copy that takes this one's place on a new disk. It has confirmed nothing, and keeps what
+   * refuses earlier processes and shows that the log has lost writes.
+   */
+  NodeState successor() {
+    NodeCustody.Builder custody = NodeCustody.newBuilder();
+    if (kept.record().hasLog()) {
+      custody.setLog(kept.record().getLog());
+    }
+    return new NodeState(
+            incarnation, bootId, sequence, lastReceiptAtMs, Positions.NONE, kept, DiskState.NEW)
+        .keeping(custody);
+  }
+
+  /** Whether it has confirmed a position, if only once, or does not have to. */
+  boolean covers(long position) {
+    return progress.contains(position) || disk.exempt().contains(position);
+  }
+
+  /** All that it {@link #covers}. */
+  Positions covered() {
+    return progress.plus(disk.exempt());
   }
 
   /** The confirmations that have not been withdrawn. */

@@ -39,7 +39,7 @@ record RecoveryEpoch(Stamp began) {
   static void adoptRunning(List<FenceCopyReply> running, Registry registry, List<NodeState> nodes) {
     Map<Integer, FenceCopyReply> answers = new HashMap<>();
     for (FenceCopyReply answer : running) {
-      Member member = registry.member(answer.getFrom().getNode());
+      Member member = registry.member(CopyId.of(answer.getFrom()));
       if (member != null) {
         // A standby answers under its node's name too.
         answers.merge(

@@ -1,43 +1,62 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.v1.Copy;
 import dev.cenotaph.authority.state.v1.Registration;
-import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.authority.state.v1.Stamp;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every store ever registered, in that order, and the numbers of their nodes. Immutable. */
+/** Every store ever registered, in that order, and the copies of their shards. Immutable. */
 final class Registry {
-  /** A node's place in the registry. */
-  record Member(int number, Registration store) {
+  /** A copy's entry in the registry. */
+  record Member(Registration store, Copy copy) {
+    int number() {
+      return copy.getNumber();
+    }
+
+    int shard() {
+      return copy.getPlace().getShard();
+    }
+
+    /** Its node's name. */
     String name() {
-      return nodeName(store, number - store.getFirstNode());
+      return store.getStore() + "-" + copy.getPlace().getNode();
+    }
+
+    CopyId id() {
+      return new CopyId(name(), shard());
+    }
+
+    boolean writtenOff() {
+      return copy.hasWrittenOff();
+    }
+
+    Stamp registered() {
+      return copy.hasRegistered() ? copy.getRegistered() : store.getRegistered();
     }
   }
 
+  private final List<StoreCopies> entries;
   private final List<Registration> stores;
-  private final Map<String, Registration> byName = new LinkedHashMap<>();
-  private final Map<String, Member> members = new HashMap<>();
+  private final Map<String, StoreCopies> byName = new LinkedHashMap<>();
+  private final Map<CopyId, Member> members = new HashMap<>();
 
   Registry(List<Registration> stores) {
-    this.stores = List.copyOf(stores);
-    for (Registration store : stores) {
-      byName.put(store.getStore(), store);
-      for (int shard = 0; shard < store.getShards(); shard++) {
-        members.put(nodeName(store, shard), new Member(store.getFirstNode() + shard, store));
-      }
+    this(stores.stream().map(StoreCopies::new));
+  }
+
+  private Registry(Stream<StoreCopies> all) {
+    entries = all.toList();
+    stores = entries.stream().map(StoreCopies::store).toList();
+    for (StoreCopies entry : entries) {
+      byName.put(entry.store().getStore(), entry);
+      entry.present().forEach(member -> members.put(member.id(), member));
     }
-  }
-
-  static String nodeName(Registration store, int shard) {
-    return store.getStore() + "-" + shard;
-  }
-
-  static ShardMap shardMap(Registration store) {
-    return new ShardMap(store.getShards());
   }
 
   /**
@@ -49,9 +68,9 @@ final class Registry {
     return nodesShards != 0 && nodesShards != store.getShards();
   }
 
-  /** The node of a store that owns a subject. */
-  static Member owner(Registration store, String subject) {
-    return new Member(store.getFirstNode() + shardMap(store).shardOf(subject), store);
+  /** A node's name is its store's, a hyphen and a number. */
+  static String storeOf(String node) {
+    return node.substring(0, Math.max(0, node.lastIndexOf('-')));
   }
 
   List<Registration> stores() {
@@ -64,17 +83,36 @@ final class Registry {
   }
 
   @Nullable Registration store(String name) {
-    return byName.get(name);
+    StoreCopies entry = byName.get(name);
+    return entry == null ? null : entry.store();
   }
 
-  @Nullable Member member(String node) {
-    return members.get(node);
+  /** For each store, in order. */
+  List<StoreCopies> copies() {
+    return entries;
+  }
+
+  StoreCopies copiesOf(Registration store) {
+    return Objects.requireNonNull(byName.get(store.getStore()));
+  }
+
+  /** The copy that holds a place now. An operator may have written it off. */
+  @Nullable Member member(CopyId id) {
+    return members.get(id);
+  }
+
+  /** The copies that a node holds now, in the order of their registration. */
+  List<Member> membersOn(String node) {
+    StoreCopies entry = byName.get(storeOf(node));
+    return entry == null
+        ? List.of()
+        : entry.present().stream().filter(member -> member.name().equals(node)).toList();
   }
 
   /** The registry with one more store, or with a store's entry replaced. */
   Registry with(Registration store) {
-    Map<String, Registration> changed = new LinkedHashMap<>(byName);
-    changed.put(store.getStore(), store);
-    return new Registry(List.copyOf(changed.values()));
+    Map<String, StoreCopies> changed = new LinkedHashMap<>(byName);
+    changed.put(store.getStore(), new StoreCopies(store));
+    return new Registry(changed.values().stream());
   }
 }

@@ -44,7 +44,8 @@ record Remainders(Completion completion) {
         erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), endedAtMs));
       }
       List<StoreFault> faults =
-          StoreFaults.stopping(completion.nodes().get(duty.node()).kept().record().getFaultsList());
+          StoreFaults.stopping(
+              duty.copies().state(duty.copies().decisive()).kept().record().getFaultsList());
       if (duty.pending() && !faults.isEmpty()) {
         progress.setLastError(StoreFaults.sentence(faults)).clearRetryAtMs();
       }
@@ -58,6 +59,9 @@ record Remainders(Completion completion) {
   }
 
   private Leftovers leftovers(Duty duty) {
-    return completion.records().inspections().leftovers(duty.node(), duty.position());
+    return completion
+        .records()
+        .inspections()
+        .leftovers(duty.copies().decisive().number(), duty.position());
   }
 }

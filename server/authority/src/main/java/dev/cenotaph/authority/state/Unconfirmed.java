@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.core.Positions;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.Map;
  * erasures partial, so a count that was made under one holds for the other.
  *
  * @param byStores positions that some store has not confirmed, whichever shard owns the subject
- * @param byNode the rest of what each node has not confirmed, which counts only for its subjects
+ * @param byNode the rest of what each copy has not confirmed, which counts only for its subjects
  */
 public record Unconfirmed(Positions byStores, Map<Integer, Positions> byNode) {
   static Unconfirmed of(Registry registry, List<NodeState> nodes, long end) {
@@ -21,11 +22,15 @@ public record Unconfirmed(Positions byStores, Map<Integer, Positions> byNode) {
     for (Registration store : registry.active().toList()) {
       Positions byEveryShard = all;
       for (int shard = 0; shard < store.getShards(); shard++) {
-        NodeState node = nodes.get(store.getFirstNode() + shard);
-        Positions owed = all.minus(node.progress());
-        byNode.put(store.getFirstNode() + shard, owed);
+        Positions owed = Positions.NONE;
+        for (Member member : registry.copiesOf(store).counted(shard)) {
+          NodeState node = nodes.get(member.number());
+          Positions byCopy = all.minus(node.covered());
+          byNode.put(member.number(), byCopy);
+          owed = owed.plus(byCopy);
+          byStores = byStores.plus(node.kept().withheld());
+        }
         byEveryShard = byEveryShard.intersect(owed);
-        byStores = byStores.plus(node.kept().lapsed()).plus(node.kept().doubted());
       }
       byStores = byStores.plus(byEveryShard);
     }

@@ -140,7 +140,7 @@ public final class View {
 
   /** Whether this view includes the incarnation's start. */
   public boolean hasStarted(Incarnation from) {
-    Member member = completion.registry().member(from.getNode());
+    Member member = completion.registry().member(CopyId.of(from));
     return recoveredSince(from)
         || (member != null
             && from.getEra() == epoch.number()
@@ -148,7 +148,7 @@ public final class View {
   }
 
   public Standing standing(Incarnation from) {
-    Member member = completion.registry().member(from.getNode());
+    Member member = completion.registry().member(CopyId.of(from));
     if (member == null) {
       // Only a registered node is given an incarnation number, so if it has one, this view is
       // merely behind.
@@ -183,23 +183,26 @@ public final class View {
         + completion.registry().stores().stream().filter(Registration::hasRetired).count();
   }
 
-  /** The names of the nodes, in every store, that own any of these fences' subjects. */
-  public Set<String> owners(List<Fence> fences) {
-    Set<String> owners = new HashSet<>();
-    for (Registration store : completion.registry().stores()) {
-      fences.forEach(fence -> owners.add(Registry.owner(store, fence.getSubject()).name()));
+  /** The copies, in every store, of the shards that own any of these fences' subjects. */
+  public Set<CopyId> owners(List<Fence> fences) {
+    Set<CopyId> owners = new HashSet<>();
+    for (StoreCopies copies : completion.registry().copies()) {
+      fences.stream()
+          .mapToInt(fence -> copies.shardOf(fence.getSubject()))
+          .distinct()
+          .forEach(shard -> copies.present(shard).forEach(member -> owners.add(member.id())));
     }
     return owners;
   }
 
-  /** The longest lease that each store node has ever claimed, for those that have. */
+  /** The longest lease that each copy has ever claimed, by its name, for those that have. */
   public Map<String, Integer> longestLeasesMs() {
     return longestLeasesMs;
   }
 
-  /** The faults that a node last reported. */
-  public List<StoreFault> faults(String node) {
-    Member member = completion.registry().member(node);
+  /** The faults that a copy last reported. */
+  public List<StoreFault> faults(CopyId copy) {
+    Member member = completion.registry().member(copy);
     return member == null
         ? List.of()
         : completion.nodes().get(member.number()).kept().record().getFaultsList();
@@ -207,9 +210,7 @@ public final class View {
 
   /** The directives for a node's store. */
   public Directives directives(String node) {
-    Member member = completion.registry().member(node);
-    Directives none = Directives.getDefaultInstance();
-    return member == null ? none : directives.getOrDefault(member.store().getStore(), none);
+    return directives.getOrDefault(Registry.storeOf(node), Directives.getDefaultInstance());
   }
 
   /**
@@ -220,18 +221,13 @@ public final class View {
     if (id < 1 || id > position() || !Generations.isTombstone(log.get(id).getGeneration())) {
       return List.of();
     }
-    String subject = log.get(id).getSubject();
-    List<Aftermath> stores = new ArrayList<>();
-    for (Registration store : completion.registry().stores()) {
-      Member owner = Registry.owner(store, subject);
-      NodeState node = completion.nodes().get(owner.number());
-      if (!store.hasRetired() || node.progress().contains(id)) {
-        stores.add(
-            ErasureHistories.of(
-                new ResponsibleNodes(owner, id, completion.nodes(), completion.records())));
-      }
-    }
-    return stores;
+    return completion.duties(id, log.get(id).getSubject()).stream()
+        .filter(
+            duty ->
+                !duty.store().hasRetired()
+                    || duty.copies().firstAsked().anyMatch(duty.copies()::everConfirmed))
+        .map(ErasureHistories::of)
+        .toList();
   }
 
   /** How many lapses there have ever been. They are numbered from 1. */
@@ -252,13 +248,13 @@ public final class View {
     return known != null && known.hasRetired();
   }
 
-  /** The nodes, of stores in service, that have ever started. */
+  /** The nodes, in service and not written off, that have ever started. */
   public Set<String> startedNodes() {
     Set<String> started = new HashSet<>();
     for (Registration store : completion.registry().active().toList()) {
-      for (int shard = 0; shard < store.getShards(); shard++) {
-        if (completion.nodes().get(store.getFirstNode() + shard).incarnation() > 0) {
-          started.add(Registry.nodeName(store, shard));
+      for (Member member : completion.registry().copiesOf(store).counted()) {
+        if (completion.nodes().get(member.number()).incarnation() > 0) {
+          started.add(member.name());
         }
       }
     }
@@ -296,26 +292,34 @@ public final class View {
   }
 
   private StoreStatus status(Registration store) {
-    List<NodeState> shards =
-        completion.nodes().subList(store.getFirstNode(), store.getFirstNode() + store.getShards());
+    StoreCopies copies = completion.registry().copiesOf(store);
     long end = store.hasRetired() ? store.getRetired().getPosition() : position();
-    long[] backlogs = Backlogs.of(Registry.shardMap(store), shards, log, end);
+    Map<Integer, Long> backlogs = Backlogs.of(copies, completion.nodes(), log, end);
     List<NodeStatus> nodes = new ArrayList<>();
     for (int shard = 0; shard < store.getShards(); shard++) {
-      NodeState node = shards.get(shard);
-      nodes.add(
-          new NodeStatus(
-              Registry.nodeName(store, shard),
-              node.incarnation(),
-              backlogs[shard],
-              node.lastReceiptAtMs(),
-              node.kept().record()));
+      for (Member member : copies.present(shard)) {
+        NodeState node = completion.nodes().get(member.number());
+        nodes.add(
+            new NodeStatus(
+                member.name(),
+                shard,
+                node.incarnation(),
+                backlogs.getOrDefault(member.number(), 0L),
+                node.lastReceiptAtMs(),
+                node.kept().record(),
+                member.writtenOff()));
+      }
     }
     return new StoreStatus(
         store.getStore(),
+        store.getShards(),
         decision(store.getRegistered()),
         store.hasRetired() ? decision(store.getRetired()) : null,
-        nodes);
+        nodes,
+        copies.all().stream()
+            .filter(Member::writtenOff)
+            .map(member -> ErasureHistories.disk(member, completion.nodes().get(member.number())))
+            .toList());
   }
 
   private static Decision decision(Stamp stamp) {

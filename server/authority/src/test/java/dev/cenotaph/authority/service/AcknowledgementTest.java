@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Fence;
@@ -111,7 +112,7 @@ class AcknowledgementTest extends AuthorityFixture {
   @Test
   void noticesFollowTheFenceLogAlone() {
     List<BarrierReply> notices = new ArrayList<>();
-    Runnable stop = node(1).barriers().listen(owner("a"), notices::add);
+    Runnable stop = node(1).barriers().listen(CopyId.of(owner("a")), notices::add);
     complete(erase("a"), "a");
     stop.run();
     erase("b");

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
@@ -127,7 +128,7 @@ public final class AuthorityProcess implements Endpoint {
   void barrier(BarrierRequest request, SimLoop caller, Consumer<BarrierReply> stream) {
     Consumer<BarrierReply> send = reply -> network.reply(inbox, caller, () -> stream.accept(reply));
     if (streams.add(stream)) {
-      caller.process().onDeath(node.barriers().listen(request.getFrom().getNode(), send));
+      caller.process().onDeath(node.barriers().listen(CopyId.of(request.getFrom()), send));
     }
     node.barriers().answer(request).ifPresent(send);
   }

@@ -1,0 +1,173 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Copy;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Place;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.SavedDisk;
+import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.authority.state.v1.WrittenOff;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Adds copies to a store that is in service, and writes their disks off. Each change gives the
+ * store's new entry for the registry.
+ *
+ * <p>A late copy is exempt from what its shard had confirmed when it was registered, because it
+ * sweeps all that before it serves. It must confirm everything else, so writing off a disk never
+ * completes an erasure that no copy has confirmed.
+ */
+record CopyLedger(
+    NodeLedger nodes,
+    CustodyLedger custody,
+    ControlLedger controls,
+    Function<Intent, Stamp> stamps) {
+  private static final String REPLACED = "The node started on another disk";
+
+  /** Registers a copy in each of these places that has none. */
+  Registration add(StoreCopies copies, List<Place> places, Intent intent) {
+    Set<Place> taken = new HashSet<>();
+    copies.present().forEach(member -> taken.add(member.copy().getPlace()));
+    List<Place> fresh = places.stream().filter(taken::add).toList();
+    if (fresh.isEmpty()) {
+      return copies.store();
+    }
+    Stamp stamp = stamps.apply(intent);
+    Registration.Builder store = copies.store().toBuilder();
+    for (Place place : fresh) {
+      Copy copy = late(copies, place, NodeState.NEW, stamp);
+      store.addCopies(copy);
+      controls.events().add(event("copy_registered", new Member(copies.store(), copy), intent));
+    }
+    return store.build();
+  }
+
+  /** Why these copies, which are one node's, cannot be written off. */
+  static Optional<String> obstacle(StoreCopies copies, List<Member> members) {
+    return members.stream()
+        .filter(member -> copies.counted(member.shard()).equals(List.of(member)))
+        .findFirst()
+        .map(
+            last ->
+                "%s holds the last copy of shard %d. Start it on a new disk, or retire the store %s"
+                    .formatted(last.name(), last.shard(), last.store().getStore()));
+  }
+
+  /** For an operator, once there is no {@link #obstacle}. */
+  Registration writeOff(StoreCopies copies, List<Member> members, String reason, Intent intent) {
+    WrittenOff off =
+        WrittenOff.newBuilder().setStamp(stamps.apply(intent)).setReason(reason).build();
+    Registration.Builder store = copies.store().toBuilder();
+    members.stream()
+        .filter(member -> !member.writtenOff())
+        .forEach(member -> writeOff(copies, member, off, store));
+    return store.build();
+  }
+
+  /** Takes in what a start says of its disks, before the start itself is applied. */
+  Registration started(StoreCopies copies, Member member, StartRequest request, long atMs) {
+    Intent intent = Intent.newBuilder().setBy(member.name()).setAtMs(atMs).build();
+    NodeState node = nodes.get(member);
+    long diskId = request.getDiskId();
+    Registration store = copies.store();
+    if (diskId != 0 && diskId != node.disk().id()) {
+      if (node.disk().id() == 0 && !member.writtenOff()) {
+        nodes.set(member, node.on(node.disk().record().toBuilder().setId(diskId)));
+      } else {
+        store = replace(copies, member, diskId, intent);
+      }
+    }
+    return request.getWipedDiskId() == 0
+        ? store
+        : wiped(new StoreCopies(store), member, request.getWipedDiskId(), intent);
+  }
+
+  private Registration replace(StoreCopies copies, Member old, long diskId, Intent intent) {
+    Stamp stamp = stamps.apply(intent);
+    Copy copy = late(copies, old.copy().getPlace(), nodes.get(old).successor(), stamp);
+    Member fresh = new Member(copies.store(), copy);
+    NodeState node = nodes.get(fresh);
+    nodes.set(fresh, node.on(node.disk().record().toBuilder().setId(diskId)));
+    Registration.Builder store = copies.store().toBuilder().addCopies(copy);
+    if (!old.writtenOff()) {
+      WrittenOff off =
+          WrittenOff.newBuilder().setStamp(stamp).setReason(REPLACED).setReplaced(true).build();
+      writeOff(copies, old, off, store);
+    }
+    controls.events().add(event("copy_registered", fresh, intent));
+    return store.build();
+  }
+
+  private Registration wiped(StoreCopies copies, Member place, long diskId, Intent intent) {
+    Registration.Builder store = copies.store().toBuilder();
+    for (Member member : copies.all(place.shard())) {
+      if (member.id().equals(place.id())
+          && member.writtenOff()
+          && !copies.present(place.shard()).contains(member)
+          && member.copy().getWrittenOff().getWipedAtMs() == 0
+          && nodes.get(member).disk().id() == diskId) {
+        entry(copies, member, store).getWrittenOffBuilder().setWipedAtMs(intent.getAtMs());
+        controls.events().add(event("disk_wiped", member, intent));
+      }
+    }
+    return store.build();
+  }
+
+  private Copy late(StoreCopies copies, Place place, NodeState state, Stamp stamp) {
+    Positions inherited = Positions.range(1, stamp.getPosition());
+    Positions exempt = inherited;
+    for (Member other : copies.counted(place.getShard())) {
+      NodeState node = nodes.get(other);
+      inherited = inherited.intersect(node.progress().plus(node.disk().inherited()));
+      exempt = exempt.intersect(node.covered()).minus(node.kept().withheld());
+    }
+    SavedDisk.Builder disk =
+        SavedDisk.newBuilder().setInherited(inherited.toMessage()).setExempt(exempt.toMessage());
+    return Copy.newBuilder()
+        .setPlace(place)
+        .setNumber(nodes.add(List.of(state.on(disk))))
+        .setRegistered(stamp)
+        .build();
+  }
+
+  private void writeOff(
+      StoreCopies copies, Member member, WrittenOff off, Registration.Builder store) {
+    Intent intent = off.getStamp().getIntent();
+    NodeState gone = nodes.get(member);
+    entry(copies, member, store).setWrittenOff(off);
+    // The others' exemptions may rest on confirmations that this copy has since taken back.
+    for (Member other : copies.counted(member.shard())) {
+      NodeState node = nodes.get(other);
+      Positions exempt = node.disk().exempt().minus(gone.kept().withheld());
+      nodes.set(other, node.on(node.disk().record().toBuilder().setExempt(exempt.toMessage())));
+    }
+    custody.writtenOff(member, gone, intent.getAtMs());
+    controls
+        .events()
+        .add(event("disk_written_off", member, intent).putDetails("reason", off.getReason()));
+    controls.alerts().writtenOff(member, intent.getAtMs());
+  }
+
+  private static Copy.Builder entry(StoreCopies copies, Member member, Registration.Builder store) {
+    return store.getCopiesBuilder(copies.all().indexOf(member));
+  }
+
+  private Event.Builder event(String type, Member member, Intent intent) {
+    Event.Builder event =
+        Events.of(type, intent)
+            .setStore(member.store().getStore())
+            .putDetails("node", member.name())
+            .putDetails("shard", Integer.toString(member.shard()));
+    long diskId = nodes.get(member).disk().id();
+    return diskId == 0 ? event : event.putDetails("disk_id", HexFormat.of().toHexDigits(diskId));
+  }
+}

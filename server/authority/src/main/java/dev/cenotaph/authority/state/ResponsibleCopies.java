@@ -1,0 +1,111 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Verification;
+import dev.cenotaph.protocol.v1.Lapse;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The copies of one store that answer for an erasure: those of the shard that owns the subject, and
+ * any other on which a row of it has been found.
+ */
+record ResponsibleCopies(
+    StoreCopies copies, int shard, long position, List<NodeState> nodes, ProgressTable records) {
+  NodeState state(Member member) {
+    return nodes.get(member.number());
+  }
+
+  /** The owning shard's copies that are not written off. */
+  List<Member> owners() {
+    return copies.counted(shard);
+  }
+
+  /** All of them, written off or not. */
+  Stream<Member> all() {
+    return copies.all().stream()
+        .filter(
+            member ->
+                member.shard() == shard || state(member).kept().everLapsed().contains(position));
+  }
+
+  /** The copies that the store waits for. */
+  Stream<Member> pending() {
+    return copies.counted().stream()
+        .filter(
+            member ->
+                (member.shard() == shard && !state(member).covers(position))
+                    || state(member).kept().withholds(position));
+  }
+
+  /** The copies that the store's first confirmation had to wait for, or still does. */
+  Stream<Member> firstAsked() {
+    return copies.all(shard).stream()
+        .filter(member -> !state(member).disk().inherited().contains(position));
+  }
+
+  boolean everConfirmed(Member member) {
+    return state(member).progress().contains(position);
+  }
+
+  /** Only for a copy that has {@link #everConfirmed}. */
+  Verification verification(Member member) {
+    return records.verification(member.number(), position);
+  }
+
+  /**
+   * The copy that speaks for the store: the last to confirm of those that were {@link #firstAsked},
+   * or else the first in service.
+   */
+  Member decisive() {
+    return copies.all(shard).size() == 1
+        ? owners().get(0)
+        : firstAsked()
+            .filter(this::everConfirmed)
+            .max(Comparator.comparingLong(member -> verification(member).getAtMs()))
+            .orElse(owners().get(0));
+  }
+
+  /** Oldest first. */
+  List<Lapse> lapses() {
+    return all()
+        .flatMap(member -> lapses(member).stream())
+        .sorted(Comparator.comparingLong(Lapse::getNumber))
+        .toList();
+  }
+
+  List<Lapse> lapses(Member member) {
+    return state(member).kept().everLapsed().contains(position)
+        ? records.custody().lapses(member.number(), position)
+        : List.of();
+  }
+
+  /** The copies in service that can hold a byte of the subject. One that never started cannot. */
+  Stream<Member> holders() {
+    return all()
+        .filter(member -> !member.writtenOff())
+        .filter(member -> state(member).incarnation() > 0 || !state(member).covers(position));
+  }
+
+  /** 0 until all the {@link #holders} have purged it. */
+  long purgedAtMs() {
+    long[] times = holders().mapToLong(this::purgedAtMs).sorted().toArray();
+    return times.length == 0 || times[0] == 0 ? 0 : times[times.length - 1];
+  }
+
+  /**
+   * 0 until the copy has purged it. A purge follows the verification, so it is never given an
+   * earlier time, even if a node's clock was set back between the two.
+   */
+  long purgedAtMs(Member member) {
+    if (!state(member).kept().purged().contains(position)) {
+      return 0;
+    }
+    long latest = records.custody().purgedAtMs(member.number(), position);
+    if (member.shard() == shard && everConfirmed(member)) {
+      latest = Math.max(latest, verification(member).getAtMs());
+    }
+    return lapses(member).stream().mapToLong(Lapse::getVerifiedAgainAtMs).reduce(latest, Math::max);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Copy;
+import dev.cenotaph.authority.state.v1.Place;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.protocol.ShardMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** One store's copies, indexed by shard. Immutable. */
+final class StoreCopies {
+  private final Registration store;
+  private final ShardMap map;
+  private final List<Member> all;
+  private final List<Member> present;
+  private final List<Member> counted;
+  private final List<List<Member>> allByShard;
+  private final List<List<Member>> presentByShard;
+  private final List<List<Member>> countedByShard;
+
+  StoreCopies(Registration saved) {
+    store =
+        saved.getCopiesCount() > 0
+            ? saved
+            : saved.toBuilder()
+                .addAllCopies(numbered(onePerShard(saved.getShards()), saved.getFirstNode()))
+                .build();
+    map = new ShardMap(store.getShards());
+    all = store.getCopiesList().stream().map(copy -> new Member(store, copy)).toList();
+    Map<Place, Member> newest = new LinkedHashMap<>();
+    all.forEach(member -> newest.put(member.copy().getPlace(), member));
+    present = List.copyOf(newest.values());
+    counted = present.stream().filter(member -> !member.writtenOff()).toList();
+    allByShard = byShard(all);
+    presentByShard = byShard(present);
+    countedByShard = byShard(counted);
+  }
+
+  static List<Place> onePerShard(int shards) {
+    return IntStream.range(0, shards)
+        .mapToObj(shard -> Place.newBuilder().setShard(shard).setNode(shard).build())
+        .toList();
+  }
+
+  static List<Copy> numbered(List<Place> places, int first) {
+    return IntStream.range(0, places.size())
+        .mapToObj(i -> Copy.newBuilder().setPlace(places.get(i)).setNumber(first + i).build())
+        .toList();
+  }
+
+  Registration store() {
+    return store;
+  }
+
+  int shardOf(String subject) {
+    return map.shardOf(subject);
+  }
+
+  /** Every copy that the store has ever had, oldest first. */
+  List<Member> all() {
+    return all;
+  }
+
+  List<Member> all(int shard) {
+    return allByShard.get(shard);
+  }
+
+  /** The copy in each place now, which an operator may have written off. */
+  List<Member> present() {
+    return present;
+  }
+
+  /** The first is the copy that leads a new shard. */
+  List<Member> present(int shard) {
+    return presentByShard.get(shard);
+  }
+
+  /** The copies that are not written off. */
+  List<Member> counted() {
+    return counted;
+  }
+
+  /** Every shard has at least one. */
+  List<Member> counted(int shard) {
+    return countedByShard.get(shard);
+  }
+
+  private List<List<Member>> byShard(List<Member> members) {
+    List<List<Member>> shards = new ArrayList<>();
+    for (int shard = 0; shard < store.getShards(); shard++) {
+      shards.add(new ArrayList<>());
+    }
+    members.forEach(member -> shards.get(member.shard()).add(member));
+    return shards.stream().map(List::copyOf).toList();
+  }
+}
