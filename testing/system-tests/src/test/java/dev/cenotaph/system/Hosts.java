@@ -74,7 +74,7 @@ final class Hosts implements AutoCloseable {
     }
     List<?> kinds = stores.stream().map(name -> Map.of("name", name, "kind", "key-value")).toList();
     Path topology = root.resolve("topology.json");
-    Json.MAPPER.writeValue(topology.toFile(), Map.of("stores", kinds, "hosts", hosts));
+    Json.MAPPER.writeValue(topology.toFile(), Map.of("stores", kinds, "copies", 1, "hosts", hosts));
     run(
         0,
         office(),

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public final class Deployment {
   private final Path dir;
   private final Placement placement;
   private final Relays relays;
+  private final ClusterMap before;
   private final ClusterMap map;
   private final ClusterFile.Tokens tokens;
   private final KeysFile keys;
@@ -46,8 +48,6 @@ public final class Deployment {
   public Deployment(Path dir, Path topologyFile, boolean newKeys) throws IOException {
     checkArgument(!Files.isRegularFile(dir), "%s is a file, not a folder", dir);
     this.dir = dir.toAbsolutePath().normalize();
-    placement = TopologyFile.read(topologyFile, TopologyFile::placement);
-    relays = new Relays(placement.topology(), placement.hosts());
     ClusterFile earlier = Layout.exists(dir) ? Layout.readClusterFile(dir) : null;
     checkArgument(
         earlier == null || (earlier.caPem() != null && !Files.exists(HostFile.in(dir))),
@@ -61,11 +61,13 @@ public final class Deployment {
         earlier == null || newKeys || Files.exists(KeysFile.in(dir)),
         "%s has no keys.json; put it back, or give every node new keys with --new-keys",
         dir);
-    map =
-        placement.after(
-            earlier == null
-                ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
-                : earlier.map());
+    before =
+        earlier == null
+            ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
+            : earlier.map();
+    placement = TopologyFile.read(topologyFile, file -> file.placement(before));
+    relays = new Relays(placement.topology(), placement.hosts());
+    map = placement.after(before);
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
     keys = keys(earlier == null || newKeys ? null : Json.read(KeysFile.in(dir), KeysFile.class));
   }
@@ -82,6 +84,21 @@ public final class Deployment {
         nodeTokens);
   }
 
+  public List<StoreSpec> stores() {
+    return map.stores();
+  }
+
+  /** The stores that had one copy, and have three in the files that {@link #write} writes. */
+  public List<String> raised() {
+    return before.stores().stream()
+        .filter(
+            old ->
+                stores().stream()
+                    .anyMatch(now -> now.name().equals(old.name()) && now.copies() > old.copies()))
+        .map(StoreSpec::name)
+        .toList();
+  }
+
   /** Writes everything. Each node gets a new certificate, and its older ones stay valid. */
   public List<Bundle> write() throws IOException {
     Secrets.createFolder(dir.resolve("hosts"));
@@ -89,13 +106,19 @@ public final class Deployment {
     Secrets.write(KeysFile.in(dir), keys);
     List<Bundle> bundles = new ArrayList<>();
     for (Host host : placement.hosts()) {
-      bundles.add(write(host));
+      if (!host.named().isEmpty() || Files.exists(bundleOf(host))) {
+        bundles.add(write(host));
+      }
     }
     return bundles;
   }
 
+  private Path bundleOf(Host host) {
+    return dir.resolve("hosts").resolve(host.address());
+  }
+
   private Bundle write(Host host) throws IOException {
-    Path bundle = dir.resolve("hosts").resolve(host.address());
+    Path bundle = bundleOf(host);
     List<String> nodes = placement.nodesOn(host).stream().map(PlannedNode::name).toList();
     Secrets.createFolder(NodeFolder.parent(bundle));
     if (Files.exists(HostFile.in(bundle))) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * One machine, as a topology file describes it.
  *
  * @param address the DNS name or IP address by which nodes and clients reach it
- * @param nodes names of nodes, or of stores for all their nodes
+ * @param nodes names of nodes, or of stores for all their nodes; null to have some chosen
+ * @param zone the hosts that can fail together, such as those of a rack or a data centre, share one
  * @param dir where its bundle will be, and its nodes' data with it
  * @param logDir where its stores keep their logs and audit spools, if not under {@code dir}
  * @param backupDir likewise for their backups
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Host(
     String address,
-    List<String> nodes,
+    @Nullable List<String> nodes,
+    @Nullable String zone,
     @Nullable String bind,
     @Nullable Integer basePort,
     @Nullable String dir,
@@ -39,9 +41,10 @@ record Host(
         "a host's address must be a DNS name or an IP address, with no port: %s",
         address);
     checkArgument(
-        nodes != null && !nodes.isEmpty() && nodes.stream().allMatch(Objects::nonNull),
-        "host %s needs a list of nodes",
+        nodes == null || nodes.stream().allMatch(Objects::nonNull),
+        "the nodes of host %s hold a null",
         address);
+    checkArgument(zone == null || !zone.isBlank(), "the zone of host %s is blank", address);
     checkArgument(
         bind == null || InetAddresses.isInetAddress(bind), "bind must be an IP address: %s", bind);
     checkArgument(
@@ -60,8 +63,22 @@ record Host(
     return name.matches("[A-Za-z0-9.-]*[A-Za-z0-9]") && InternetDomainName.isValid(name);
   }
 
+  List<String> named() {
+    return requireNonNullElse(nodes, List.of());
+  }
+
   boolean runs(PlannedNode node) {
-    return nodes.contains(node.name()) || (node.store() != null && nodes.contains(node.store()));
+    return named().contains(node.name())
+        || (node.store() != null && named().contains(node.store()));
+  }
+
+  Host running(List<String> chosen) {
+    return new Host(address, chosen, zone, bind, basePort, dir, logDir, backupDir, relay);
+  }
+
+  /** A host with no zone is a zone by itself. */
+  boolean sharesZone(Host other) {
+    return zone == null ? equals(other) : zone.equals(other.zone);
   }
 
   /** By default every interface, since a machine's own name often resolves to its loopback. */

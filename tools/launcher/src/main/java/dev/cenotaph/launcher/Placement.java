@@ -10,21 +10,16 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.net.URI;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Puts every node of a topology on one of its hosts, and gives it ports there. */
 record Placement(Topology topology, List<Host> hosts) {
   Placement {
-    Set<String> addresses = new HashSet<>();
     List<PlannedNode> places = topology.places();
     for (Host host : hosts) {
-      checkArgument(host != null, "hosts holds a null");
-      checkArgument(addresses.add(host.address()), "two hosts are at %s", host.address());
-      for (String name : host.nodes()) {
+      for (String name : host.named()) {
         checkArgument(
             places.stream().anyMatch(node -> name.equals(node.name()) || name.equals(node.store())),
             "host %s names \"%s\", which is no node or store of the topology",
@@ -95,12 +90,19 @@ record Placement(Topology topology, List<Host> hosts) {
             + " under its name",
         rafts(earlier));
     for (StoreSpec old : earlier.stores()) {
-      checkArgument(
-          now.stores().stream()
-              .filter(store -> store.name().equals(old.name()))
-              .allMatch(store -> store.with(old.lease()).equals(old)),
-          "The kind, shards and primary of %s are fixed; add a store with another name",
-          old.name());
+      now.stores().stream()
+          .filter(store -> store.name().equals(old.name()))
+          .forEach(store -> checkChange(old, store));
+    }
+  }
+
+  private static void checkChange(StoreSpec old, StoreSpec now) {
+    checkArgument(
+        now.with(old.lease()).withCopies(1, 0).equals(old.withCopies(1, 0)),
+        "The kind, shards and primary of %s are fixed; add a store with another name",
+        old.name());
+    if (now.copies() != old.copies() || now.nodes() != old.nodes()) {
+      old.checkRaisedTo(now);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.launcher;
 
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 record PlannedNode(String name, @Nullable String store, int shard) {
   static PlannedNode of(NodeSpec node) {
     return new PlannedNode(node.name(), node.store(), node.shard());
+  }
+
+  static PlannedNode of(StoreSpec store, int number) {
+    return new PlannedNode(store.nodeName(number), store.name(), number);
   }
 
   int ports() {

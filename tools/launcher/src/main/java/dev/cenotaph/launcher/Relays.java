@@ -30,9 +30,7 @@ final class Relays {
             .flatMap(
                 store ->
                     IntStream.range(0, store.nodeCount())
-                        .mapToObj(
-                            number ->
-                                new PlannedNode(store.nodeName(number), store.name(), number)))
+                        .mapToObj(number -> PlannedNode.of(store, number)))
             .toList();
     hosts.stream().map(Host::relay).filter(Objects::nonNull).distinct().forEach(this::check);
   }

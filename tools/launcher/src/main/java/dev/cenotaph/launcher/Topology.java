@@ -106,7 +106,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
     }
     for (StoreSpec store : stores) {
       for (int number = 0; number < store.nodeCount(); number++) {
-        places.add(new PlannedNode(store.nodeName(number), store.name(), number));
+        places.add(PlannedNode.of(store, number));
         if (standbys.contains(store.name())) {
           places.add(
               new PlannedNode(NodeSpec.standbyName(store.nodeName(number)), store.name(), number));

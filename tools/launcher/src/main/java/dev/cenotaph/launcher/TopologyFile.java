@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -86,14 +88,29 @@ record TopologyFile(
     return resolve();
   }
 
-  Placement placement() {
+  Placement placement(ClusterMap earlier) {
     if (hosts == null) {
       throw new IllegalArgumentException("it names no hosts; \"cenotaph up\" runs it on loopback");
     }
-    return new Placement(resolve(), hosts);
+    return new HostChooser(this, hosts, earlier).choose();
+  }
+
+  boolean saysCopies() {
+    return copies != null && !copies.isNull();
+  }
+
+  boolean saysNodesOf(String store) {
+    return nodeCounts().containsKey(store);
   }
 
   Topology resolve() {
+    return resolve(store -> 1);
+  }
+
+  /**
+   * Asks {@code defaultCopies} about each store that may have several, if the file does not say.
+   */
+  Topology resolve(ToIntFunction<StoreSpec> defaultCopies) {
     checkArgument(listed().stream().allMatch(Objects::nonNull), "stores holds a null");
     counts()
         .forEach(
@@ -118,7 +135,10 @@ record TopologyFile(
     chosenSchedules().keySet().forEach(name -> named(name, "schedules"));
     return new Topology(
         requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
-        listed().stream().map(this::resolve).toList(),
+        listed().stream()
+            .map(this::resolve)
+            .map(store -> withCopies(store, defaultCopies))
+            .toList(),
         listed().stream()
             .filter(store -> requireNonNullElse(store.standby(), false))
             .map(Store::name)
@@ -151,22 +171,21 @@ record TopologyFile(
         name,
         source.name());
     Schedule inherited = chosenSchedules().getOrDefault(source.name(), Schedule.DEFAULT);
-    StoreSpec spec =
-        new StoreSpec(
-            name,
-            kind,
-            count,
-            store.primary(),
-            lease,
-            chosenSchedules().getOrDefault(name, inherited));
-    return spec.withCopies(copiesOf(spec), nodeCounts().getOrDefault(name, 0));
+    return new StoreSpec(
+        name, kind, count, store.primary(), lease, chosenSchedules().getOrDefault(name, inherited));
   }
 
-  private int copiesOf(StoreSpec store) {
-    if (copies == null || (copies.isInt() && !store.mayHaveCopies())) {
-      return 1;
+  private StoreSpec withCopies(StoreSpec store, ToIntFunction<StoreSpec> defaultCopies) {
+    int count;
+    if (copies != null && copies.has(store.name())) {
+      count = copies.path(store.name()).intValue();
+    } else if (!store.mayHaveCopies()) {
+      count = 1;
+    } else {
+      count =
+          copies != null && copies.isInt() ? copies.intValue() : defaultCopies.applyAsInt(store);
     }
-    return (copies.isInt() ? copies : copies.path(store.name())).asInt(1);
+    return store.withCopies(count, nodeCounts().getOrDefault(store.name(), 0));
   }
 
   private void checkCopies() {

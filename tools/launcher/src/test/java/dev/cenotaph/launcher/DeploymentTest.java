@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeploymentTest {
   private static final String TOPOLOGY =
       """
-      {"stores": [{"name": "ledger", "kind": "key-value"}], "shards": {"ledger": 2},
+      {"stores": [{"name": "ledger", "kind": "key-value"}], "shards": {"ledger": 2}, "copies": 1,
        "hosts": [{"address": "a.example", "nodes": ["authority-0", "ledger"], "log_dir": "/log"},
                  {"address": "192.0.2.1", "nodes": ["authority-1"]},
                  {"address": "2001:db8::1", "nodes": ["authority-2"]}]}""";

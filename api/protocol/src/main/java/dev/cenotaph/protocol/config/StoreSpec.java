@@ -115,6 +115,24 @@ public record StoreSpec(
     return new StoreSpec(name, kind, shards, primary, lease, schedule, newCopies, newNodes);
   }
 
+  /** Throws unless {@code raised} has three copies to this one's one, and moves none. */
+  public void checkRaisedTo(StoreSpec raised) {
+    checkArgument(
+        copies < raised.copies,
+        "%s has %s of each shard on %s nodes, and only one copy can be raised to three",
+        name,
+        copies == 1 ? "one copy" : "three copies",
+        nodeCount());
+    checkArgument(
+        raised.nodeCount() >= nodeCount()
+            && IntStream.range(0, shards)
+                .allMatch(shard -> raised.nodesOf(shard).get(0).equals(nodesOf(shard).get(0))),
+        "%s cannot have %s nodes, since that would move shards from the %s that it has",
+        name,
+        raised.nodeCount(),
+        nodeCount());
+  }
+
   public int nodeCount() {
     return nodes == 0 ? Math.max(shards, copies) : nodes;
   }

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.cluster;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.launcher.Deployment;
 import dev.cenotaph.launcher.Deployment.Bundle;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -12,6 +13,8 @@ import picocli.CommandLine.Option;
     name = "init",
     description = {
       "Write a bundle of configuration, tokens and certificates for each host of a topology.",
+      "On three or more hosts, each shard gets three copies on different hosts and zones, unless the file says \"copies\": 1.",
+      "A file that lists the hosts' nodes must say \"copies\".",
       "Run it again on the same folder to add a store or a host; the cluster keeps its id and keys."
     },
     footer = "  cenotaph init --topology topology.json --dir production")
@@ -33,7 +36,8 @@ public final class InitCommand extends ClusterCommand {
 
   @Override
   protected void run() throws IOException {
-    for (Bundle bundle : new Deployment(dir, topologyFile, newKeys).write()) {
+    Deployment deployment = new Deployment(dir, topologyFile, newKeys);
+    for (Bundle bundle : deployment.write()) {
       print(
           bundle,
           "Copy %s/ to %s on %s, for %s."
@@ -43,9 +47,23 @@ public final class InitCommand extends ClusterCommand {
                   bundle.address(),
                   String.join(", ", bundle.nodes())));
     }
+    describeCopies(deployment);
     remarks()
         .printf(
             "Then run \"cenotaph up --dir DIR\" on each host.%n"
                 + "Operators need cluster.json. Keep keys.json safe, and off the hosts.%n");
+  }
+
+  private void describeCopies(Deployment deployment) {
+    for (StoreSpec store : deployment.stores()) {
+      if (store.copies() > 1) {
+        remarks()
+            .printf(
+                "%s has three copies of each shard, on %d nodes.%n",
+                store.name(), store.nodeCount());
+      } else if (store.mayHaveCopies()) {
+        remarks().printf("%s has one copy of each shard.%n", store.name());
+      }
+    }
   }
 }

@@ -1,0 +1,261 @@
+package dev.cenotaph.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.net.HostAndPort;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a topology file with hosts leaves open: the number of copies and nodes of each
+ * store, and a host for each node that it does not place by name. Only hosts with no list of nodes
+ * are given any, and what the cluster already has stays as it is.
+ */
+final class HostChooser {
+  private final TopologyFile file;
+  private final List<Host> hosts;
+  private final List<Host> open;
+  private final ClusterMap earlier;
+  private final Map<String, String> earlierAddresses = new HashMap<>();
+  private final Map<String, Host> chosen = new HashMap<>();
+  private final Multiset<Host> load = HashMultiset.create();
+
+  HostChooser(TopologyFile file, List<Host> hosts, ClusterMap earlier) {
+    checkArgument(!hosts.isEmpty(), "hosts is empty");
+    Set<String> addresses = new HashSet<>();
+    for (Host host : hosts) {
+      checkArgument(host != null, "hosts holds a null");
+      checkArgument(addresses.add(host.address()), "two hosts are at %s", host.address());
+      checkArgument(
+          (host.zone() == null) == (hosts.get(0).zone() == null),
+          "give every host a zone, or none; %s and %s differ",
+          hosts.get(0).address(),
+          host.address());
+    }
+    this.file = file;
+    this.hosts = hosts;
+    this.earlier = earlier;
+    open = hosts.stream().filter(host -> host.nodes() == null).toList();
+    earlier
+        .nodes()
+        .forEach(n -> earlierAddresses.put(n.name(), HostAndPort.fromString(n.rpc()).getHost()));
+  }
+
+  Placement choose() {
+    Topology asked = file.resolve(this::defaultCopies);
+    placeAuthority(asked.places().subList(0, asked.authorityNodes()));
+    // The stores that exist come first, so that new ones go where there is room.
+    Map<String, StoreSpec> placed = new HashMap<>();
+    asked.stores().stream()
+        .sorted(comparingInt(store -> before(store).isPresent() ? 0 : 1))
+        .forEach(store -> placed.put(store.name(), place(store)));
+    Topology topology = asked.changing(store -> requireNonNull(placed.get(store.name())));
+    List<PlannedNode> places = topology.places();
+    places.stream().filter(node -> !chosen.containsKey(node.name())).forEach(this::placeStandby);
+    return new Placement(topology, hosts.stream().map(host -> filled(host, places)).toList());
+  }
+
+  private Host filled(Host host, List<PlannedNode> places) {
+    return host.nodes() != null
+        ? host
+        : host.running(
+            places.stream()
+                .map(PlannedNode::name)
+                .filter(n -> host.equals(chosen.get(n)))
+                .toList());
+  }
+
+  private int defaultCopies(StoreSpec store) {
+    if (before(store).isPresent()) {
+      return before(store).get().copies();
+    }
+    if (hosts.size() < StoreSpec.REPLICATED) {
+      return 1;
+    }
+    if (open.size() == hosts.size()) {
+      return StoreSpec.REPLICATED;
+    }
+    boolean onlyEverOne =
+        !earlier.stores().isEmpty() && earlier.stores().stream().allMatch(s -> s.copies() == 1);
+    checkArgument(
+        file.saysCopies() || onlyEverOne,
+        "it places nodes by name, so it must say \"copies\": 3, with which a shard survives the loss"
+            + " of a machine, or \"copies\": 1; or leave out the hosts' \"nodes\" to have them placed");
+    return 1;
+  }
+
+  private Optional<StoreSpec> before(StoreSpec store) {
+    return earlier.stores().stream().filter(old -> old.name().equals(store.name())).findFirst();
+  }
+
+  /** A zone that holds a majority takes the cluster with it, so zones count for more than hosts. */
+  private void placeAuthority(List<PlannedNode> nodes) {
+    List<Host> taken = new ArrayList<>();
+    for (PlannedNode node : nodes) {
+      Host host = fixedHost(node);
+      if (host == null) {
+        host =
+            open.stream()
+                .min(
+                    comparingLong((Host next) -> count(taken, next::sharesZone))
+                        .thenComparingLong(next -> count(taken, next::equals)))
+                .orElseThrow(() -> unplaced(node));
+      }
+      taken.add(host);
+      assign(node.name(), host, 1);
+    }
+  }
+
+  private static long count(List<Host> among, Predicate<Host> which) {
+    return among.stream().filter(which).count();
+  }
+
+  /** Takes the widest spread over zones, and for that the fewest nodes, that the hosts allow. */
+  private StoreSpec place(StoreSpec asked) {
+    List<StoreSpec> shapes = shapes(asked);
+    for (int mostInAZone = 1; mostInAZone <= asked.copies(); mostInAZone++) {
+      for (StoreSpec store : shapes) {
+        Optional<Map<Integer, Host>> found =
+            new Spread(store, open, load, mostInAZone).around(fixedHosts(store));
+        if (found.isPresent()) {
+          found
+              .get()
+              .forEach(
+                  (node, host) -> assign(store.nodeName(node), host, Spread.weight(store, node)));
+          return store;
+        }
+      }
+    }
+    throw whyNot(shapes.get(0));
+  }
+
+  /**
+   * The numbers of nodes to try. Four nodes with four shards all share a shard with each other, and
+   * so need four hosts. A multiple of three, or two more than the shards, needs only three. With a
+   * node for each copy, it does not matter where the first copies are.
+   */
+  private List<StoreSpec> shapes(StoreSpec store) {
+    if (file.saysNodesOf(store.name())) {
+      return List.of(store);
+    }
+    Optional<StoreSpec> same =
+        before(store)
+            .filter(old -> old.copies() == store.copies() && old.shards() == store.shards());
+    if (same.isPresent()) {
+      return List.of(store.withCopies(store.copies(), same.get().nodes()));
+    }
+    if (store.copies() == 1) {
+      return List.of(store);
+    }
+    int usual = store.nodeCount();
+    return IntStream.of(usual, (usual + 2) / 3 * 3, store.shards() + 2, store.shards() * 3)
+        .sorted()
+        .distinct()
+        .mapToObj(nodes -> store.withCopies(store.copies(), nodes))
+        .toList();
+  }
+
+  private IllegalArgumentException whyNot(StoreSpec store) {
+    Map<Integer, Host> fixed = fixedHosts(store);
+    for (int shard = 0; shard < store.shards(); shard++) {
+      Map<Host, Integer> seen = new HashMap<>();
+      for (int node : store.nodesOf(shard)) {
+        Host host = fixed.get(node);
+        Integer other = host == null ? null : seen.put(host, node);
+        if (host != null && other != null) {
+          return new IllegalArgumentException(
+              "%s and %s both hold a copy of shard %d of %s, so they cannot both be on %s"
+                  .formatted(
+                      store.nodeName(other),
+                      store.nodeName(node),
+                      shard,
+                      store.name(),
+                      host.address()));
+        }
+      }
+    }
+    if (open.isEmpty()) {
+      int node =
+          IntStream.range(0, store.nodeCount())
+              .filter(n -> !fixed.containsKey(n))
+              .min()
+              .orElseThrow();
+      return unplaced(PlannedNode.of(store, node));
+    }
+    return new IllegalArgumentException(
+        ("the %d nodes of %s do not fit on the %d hosts that have no list of nodes without two copies"
+                + " of a shard on one host; add a host%s")
+            .formatted(
+                store.nodeCount(),
+                store.name(),
+                open.size(),
+                file.saysNodesOf(store.name()) ? ", or leave it out of \"nodes\"" : ""));
+  }
+
+  private void placeStandby(PlannedNode node) {
+    Host host = fixedHost(node);
+    if (host == null) {
+      Host agents = chosen.get(requireNonNull(node.store()) + "-" + node.shard());
+      host =
+          open.stream()
+              .min(
+                  comparingInt((Host next) -> next.equals(agents) ? 1 : 0)
+                      .thenComparingInt(load::count))
+              .orElseThrow(() -> unplaced(node));
+    }
+    assign(node.name(), host, 1);
+  }
+
+  private void assign(String node, Host host, int weight) {
+    chosen.put(node, host);
+    load.add(host, weight);
+  }
+
+  private Map<Integer, Host> fixedHosts(StoreSpec store) {
+    Map<Integer, Host> fixed = new HashMap<>();
+    for (int node = 0; node < store.nodeCount(); node++) {
+      Host host = fixedHost(PlannedNode.of(store, node));
+      if (host != null) {
+        fixed.put(node, host);
+      }
+    }
+    return fixed;
+  }
+
+  /** The host that names the node, or else the one that has its data. */
+  private @Nullable Host fixedHost(PlannedNode node) {
+    Optional<Host> named = hosts.stream().filter(host -> host.runs(node)).findFirst();
+    String address = earlierAddresses.get(node.name());
+    if (named.isPresent() || address == null || open.isEmpty()) {
+      return named.orElse(null);
+    }
+    return open.stream()
+        .filter(host -> host.address().equals(address))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "%s has its data on %s; keep it there, or name it in the \"nodes\" of its new host"
+                        .formatted(node.name(), address)));
+  }
+
+  private static IllegalArgumentException unplaced(PlannedNode node) {
+    return new IllegalArgumentException(
+        node.name() + " must be on exactly one host, but is on none");
+  }
+}
