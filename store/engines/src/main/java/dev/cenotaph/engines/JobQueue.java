@@ -10,16 +10,26 @@ import java.util.function.LongUnaryOperator;
 public interface JobQueue extends RowEngine {
   /**
    * Hands out the oldest waiting jobs, and hides them until they are acknowledged or the visibility
-   * runs out. A job that has been delivered too often becomes a dead letter instead. Called on the
-   * engine loop, so that a redelivery cannot cross a sweep.
+   * runs out. A job that has been delivered too often is left for {@link #exhausted} instead.
+   * Called on the engine loop, so that a redelivery cannot cross a sweep.
    */
   List<StoredRow> take(int max, Duration visibility, ReadFilter filter) throws IOException;
 
   /**
-   * From now on, a job that has been handed out is given and listed with its id in place of its
+   * The offsets of the jobs that takes have passed over since the last call, for which the caller
+   * is to log a {@link Change.DeadLetter}. If none comes, a later take finds them again. On the
+   * engine loop.
+   */
+  List<Long> exhausted();
+
+  /**
+   * Begins a spell as primary, on the engine loop. Jobs that were taken in an earlier one wait
+   * again.
+   *
+   * <p>From now on, a job that has been handed out is given and listed with its id in place of its
    * offset. One that has not keeps its offset, so no listing shows an id that no worker has.
    */
-  void nameJobs(LongUnaryOperator idOfOffset);
+  void lead(LongUnaryOperator idOfOffset);
 
   Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException;
 }

@@ -4,6 +4,7 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -38,12 +40,14 @@ public final class JournaledEngine implements Engine, Closeable {
   private final Path folder;
   private final RowEngine rows;
   private final SweepJournal journal;
+  private final StampFile stamps;
   private volatile LogMarker marker;
 
   private JournaledEngine(Path folder, RowEngine rows, ResumePoint saved) throws IOException {
     this.folder = folder;
     this.rows = rows;
     marker = saved.marker();
+    stamps = new StampFile(folder);
     journal =
         new SweepJournal(folder.resolve(JOURNAL), saved.cut(), targets -> redo(rows, targets));
   }
@@ -78,7 +82,26 @@ public final class JournaledEngine implements Engine, Closeable {
     return ResumePoint.read(backup).cut().progress();
   }
 
-  /** For applying changes, reading and verifying. Everything else goes through this class. */
+  /** Applies the log's next records, on the engine loop. */
+  public void apply(List<Change> changes) throws IOException {
+    List<Change> ofRows = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      if (!(change instanceof Change.Blank)) {
+        ofRows.add(change);
+      }
+    }
+    if (!ofRows.isEmpty()) {
+      rows.apply(ofRows);
+    }
+    stamps.add(changes);
+  }
+
+  /** A copy of what is remembered of the writes applied so far. */
+  public StoredWrites storedWrites() {
+    return stamps.copy();
+  }
+
+  /** For reading and verifying. Everything else goes through this class. */
   public RowEngine rows() {
     return rows;
   }
@@ -124,7 +147,7 @@ public final class JournaledEngine implements Engine, Closeable {
   public synchronized void checkpoint(LogMarker applied) throws IOException {
     try {
       SweepJournal.Cut cut = journal.cut();
-      rows.flush();
+      stamps.saveAfter(rows::flush, folder);
       new ResumePoint(applied, cut).write(folder);
       marker = applied;
       journal.dropBefore(cut.nextFile());
@@ -154,7 +177,7 @@ public final class JournaledEngine implements Engine, Closeable {
     var start = new SweepJournal.Cut(ResumePoint.NONE.cut().nextFile(), journal.progress());
     DurableFiles.createFolder(backup);
     new PurgeMark(backup).write(new PurgeMark(folder).read());
-    rows.snapshot(backup.resolve(ROWS));
+    stamps.saveAfter(() -> rows.snapshot(backup.resolve(ROWS)), backup);
     new ResumePoint(applied, start).write(backup);
   }
 
@@ -180,6 +203,9 @@ public final class JournaledEngine implements Engine, Closeable {
    */
   public void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException {
     rows.purge(new Purge(marker.offset(), tombstones, throttle));
+    synchronized (this) {
+      Io.checked(() -> stamps.purge(tombstones));
+    }
     new PurgeMark(folder).write(swept);
   }
 

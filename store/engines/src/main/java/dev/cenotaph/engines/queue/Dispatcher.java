@@ -10,7 +10,9 @@ import dev.cenotaph.engines.kv.Sweeper;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -24,6 +26,9 @@ final class Dispatcher {
   private static final byte[] DELIVERED_THROUGH = {1};
   private static final long NONE_WAITING = Long.MAX_VALUE;
   private static final long IDS_BETWEEN_FLOORS = 1024;
+
+  /** How long an exhausted job waits for its log record before it is found again. */
+  private static final long EXHAUSTED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final JobTables tables;
   private final Batch batch;
@@ -39,6 +44,12 @@ final class Dispatcher {
   private volatile long floor;
 
   private long floorRaisedAt;
+  private long highestAcknowledged;
+
+  /** The first job in the batch that has yet to be written. */
+  private long firstUnwritten;
+
+  private List<Long> exhausted = new ArrayList<>();
 
   /**
    * Whether any dead letter exists. Most queues have none, and so need not write a tombstone to
@@ -71,6 +82,7 @@ final class Dispatcher {
 
   void apply(List<Change> changes) throws IOException, RocksDBException {
     batch.begin();
+    firstUnwritten = Long.MAX_VALUE;
     for (Change change : changes) {
       if (change instanceof Change.Put put) {
         enqueue(put);
@@ -78,9 +90,28 @@ final class Dispatcher {
         delete(delete);
       } else if (change instanceof Change.Ack ack) {
         acknowledge(ack.jobId());
+      } else if (change instanceof Change.DeadLetter dead) {
+        bury(dead.jobId());
       }
     }
     batch.write();
+    raiseFloorIfDue();
+  }
+
+  /** Lets every taken job wait again. */
+  void releaseTaken() {
+    leases.clear();
+    exhausted.clear();
+    cursor = Math.max(1, floor);
+  }
+
+  List<Long> takeExhausted() {
+    if (exhausted.isEmpty()) {
+      return List.of();
+    }
+    List<Long> found = exhausted;
+    exhausted = new ArrayList<>();
+    return found;
   }
 
   long[] sweep(List<Target> targets, int limit) throws RocksDBException {
@@ -108,16 +139,22 @@ final class Dispatcher {
     for (StoredRow job : request.taken().rows()) {
       leases.add(new Leases.Lease(job.offset(), request.endNanos(), job.subject()));
     }
-    if (deliveredThrough - floorRaisedAt >= IDS_BETWEEN_FLOORS) {
-      raiseFloor();
-    }
+    raiseFloorIfDue();
   }
 
-  private void raiseFloor() throws RocksDBException {
-    floorRaisedAt = deliveredThrough;
+  /**
+   * A copy that hands nothing out goes by the acks, or its first take as primary would have to pass
+   * the tombstone of every job finished before.
+   */
+  private void raiseFloorIfDue() throws RocksDBException {
+    long reached = Math.max(deliveredThrough, highestAcknowledged);
+    if (reached - floorRaisedAt < IDS_BETWEEN_FLOORS) {
+      return;
+    }
+    floorRaisedAt = reached;
     try (Scanner records = tables.records().inOrder()) {
       boolean any = records.seek(EVERY_KEY, JobTables.idKey(floor));
-      floor = any ? JobTables.id(records.key()) : deliveredThrough;
+      floor = any ? JobTables.id(records.key()) : reached;
     }
   }
 
@@ -160,10 +197,8 @@ final class Dispatcher {
       return;
     }
     if (row.deliveries() >= QueueEngine.MAX_DELIVERIES) {
-      save(new Job(row, true));
-      batch.value(0);
-      batch.put(tables.dead(), JobTables.idKey(job.id()));
-      anyDead = true;
+      exhausted.add(job.id());
+      leases.add(new Leases.Lease(job.id(), request.nowNanos() + EXHAUSTED_NANOS, row.subject()));
       return;
     }
     Job delivered = job.withDeliveries(row.deliveries() + 1);
@@ -181,22 +216,39 @@ final class Dispatcher {
     tables.index(row, batch);
     sweeper.written(put.subject(), put.generation());
     cursor = Math.min(cursor, put.offset());
+    firstUnwritten = Math.min(firstUnwritten, put.offset());
     if (put.offset() < floor) {
       floor = put.offset();
     }
   }
 
   private void acknowledge(long id) throws RocksDBException {
+    highestAcknowledged = Math.max(highestAcknowledged, id);
     Leases.Lease lease = leases.remove(id);
     if (lease != null) {
       deleteJob(lease.subject(), id);
       return;
     }
-    // The job may be earlier in this very batch.
-    batch.write();
+    if (id >= firstUnwritten) {
+      batch.write();
+      firstUnwritten = Long.MAX_VALUE;
+    }
     Job job = tables.job(id);
     if (job != null) {
       deleteJob(job.row().subject(), id);
+    }
+  }
+
+  private void bury(long id) throws IOException, RocksDBException {
+    // The job may have been enqueued or finished earlier in this very batch.
+    batch.write();
+    Job job = tables.job(id);
+    if (job != null) {
+      save(new Job(job.withDeliveries(QueueEngine.MAX_DELIVERIES).row(), true));
+      batch.value(0);
+      batch.put(tables.dead(), JobTables.idKey(id));
+      anyDead = true;
+      leases.remove(id);
     }
   }
 

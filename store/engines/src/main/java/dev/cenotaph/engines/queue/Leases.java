@@ -37,6 +37,11 @@ final class Leases {
         : remove(byEnd.first().jobId());
   }
 
+  void clear() {
+    byJob.clear();
+    byEnd.clear();
+  }
+
   boolean holds(long jobId) {
     return byJob.containsKey(jobId);
   }

@@ -31,8 +31,9 @@ import org.rocksdb.RocksDBException;
 /**
  * A durable queue in RocksDB. Only taken jobs cost memory.
  *
- * <p>Hand-outs are not in the write log. A restart makes every taken job wait again, and a crash
- * may forget the deliveries since the last flush.
+ * <p>Hand-outs are not in the write log. A restart or takeover makes every taken job wait again, a
+ * crash may forget the deliveries since the last flush, and each copy counts only its own. Acks and
+ * dead letters are in the log, so every copy has them.
  */
 public final class QueueEngine implements JobQueue {
   /** A job whose visibility runs out this many times becomes a dead letter. */
@@ -88,7 +89,13 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-  public void nameJobs(LongUnaryOperator ids) {
+  public List<Long> exhausted() {
+    return dispatcher.takeExhausted();
+  }
+
+  @Override
+  public void lead(LongUnaryOperator ids) {
+    dispatcher.releaseTaken();
     idOfOffset = ids;
   }
 

@@ -173,6 +173,9 @@ class QueueEngineTest extends RowEngineContract {
       nowNanos += VISIBILITY.toNanos();
     }
     assertThat(take(queue, 10)).isEmpty();
+    for (long job : queue.exhausted()) {
+      queue.apply(List.of(new Change.DeadLetter(job + 1, job)));
+    }
   }
 
   private static void enqueue(QueueEngine queue, String subject, long... ids) throws IOException {

@@ -24,7 +24,8 @@ public record Answers(Outcomes outcomes) {
     turnAway(writes, TurnedAway.Cause.NOT_PRIMARY, "This node is not the shard's primary");
   }
 
-  private void discard(Write write) {
+  /** Removes the value that a write has staged, if the log is not to take it. */
+  public void discard(Write write) {
     if (write.value() instanceof Value.InFile staged) {
       // The caller may be the gate's loop, which must not wait for the disk.
       CompletableFuture.runAsync(() -> Staging.discard(staged.file()));

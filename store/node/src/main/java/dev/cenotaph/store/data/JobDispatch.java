@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +46,22 @@ final class JobDispatch {
   private boolean ticking;
   private boolean offering;
   private boolean offerAgain;
+  private CompletableFuture<?> logged = CompletableFuture.completedFuture(null);
+  private DeadLetterLog deadLetters = jobs -> CompletableFuture.completedFuture(null);
 
   JobDispatch(JobQueue queue, Loop loop, Gated gated) {
     this.queue = queue;
     this.loop = loop;
     this.gated = gated;
+  }
+
+  /** Any thread may call. It takes effect before any later {@link #take}. */
+  void lead(LongUnaryOperator idOfOffset, DeadLetterLog log) {
+    loop.execute(
+        () -> {
+          queue.lead(idOfOffset);
+          deadLetters = log;
+        });
   }
 
   CompletableFuture<List<StoredRow>> take(
@@ -106,11 +118,21 @@ final class JobDispatch {
     }
     if (!taker.jobs().isDone()) {
       List<StoredRow> jobs = Io.call(() -> queue.take(taker.max(), taker.visibility(), filter));
+      List<Long> exhausted = queue.exhausted();
+      if (!exhausted.isEmpty()) {
+        logged = deadLetters.log(exhausted);
+      }
       if (!jobs.isEmpty()) {
-        taker.jobs().complete(jobs);
+        answer(taker, jobs);
+        return true;
       }
     }
     return taker.jobs().isDone();
+  }
+
+  /** The answer waits for the dead letters found so far, so that a listing after it shows them. */
+  private void answer(Taker taker, List<StoredRow> jobs) {
+    logged.whenComplete((committed, error) -> taker.jobs().complete(jobs));
   }
 
   private boolean hold(Taker taker) {
@@ -126,9 +148,10 @@ final class JobDispatch {
     return true;
   }
 
-  private static boolean expire(Taker taker, long nowNanos) {
+  private boolean expire(Taker taker, long nowNanos) {
     if (nowNanos - taker.untilNanos() >= 0) {
-      taker.jobs().complete(List.of());
+      answer(taker, List.of());
+      return true;
     }
     return taker.jobs().isDone();
   }

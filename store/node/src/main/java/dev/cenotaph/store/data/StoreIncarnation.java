@@ -10,6 +10,7 @@ import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.GateClosedException;
@@ -79,7 +80,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
             : null;
     applier =
         new Applier(
-            rows::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
+            engine::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = context.layout();
     purger = new IncarnationPurger(this, engine, inbound, context.data());
     var custody = new Custody(engine.rawScan(), purger, context.backups());
@@ -183,10 +184,15 @@ public final class StoreIncarnation implements OpenData, Closeable {
     return new LogMarker(epochId, applier.offset());
   }
 
-  /** Has a queue hand its jobs out under these ids. */
-  public void nameJobs(JobIds ids) {
-    if (engine.rows() instanceof JobQueue queue) {
-      queue.nameJobs(ids::idOf);
+  /** A copy of what the engine remembers of the writes that it has applied. */
+  public StoredWrites storedWrites() {
+    return engine.storedWrites();
+  }
+
+  /** Has a queue hand out its jobs afresh, under these ids, each time the copy begins to lead. */
+  public void handOutJobs(JobIds ids, DeadLetterLog deadLetters) {
+    if (jobs != null) {
+      jobs.lead(ids::idOf, deadLetters);
     }
   }
 

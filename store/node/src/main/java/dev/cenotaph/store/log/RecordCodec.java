@@ -5,6 +5,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.repeats.Stamp;
+import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.util.List;
@@ -13,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a frame's records. Each starts with its type and the distance from the offset
- * before it; numbers are varints, and strings and values are led by their length.
+ * before it; numbers are varints, and strings and values are led by their length. The type's high
+ * bits belong to {@link StampCodec}.
  */
 public final class RecordCodec {
   private static final int PUT = 1;
   private static final int PUT_FILE = 2;
   private static final int DELETE = 3;
   private static final int ACK = 4;
+  private static final int DEAD_LETTER = 5;
+  private static final int BLANK = 6;
+  private static final int TYPE_MASK = 0x0f;
 
   private RecordCodec() {}
 
@@ -27,24 +33,38 @@ public final class RecordCodec {
   static Change encode(Change change, long previous, CodedOutputStream out, ValueFiles files)
       throws IOException {
     long distance = change.offset() - previous;
-    if (change instanceof Change.Ack ack) {
-      begin(ACK, distance, out);
-      out.writeUInt64NoTag(ack.jobId());
-    } else if (change instanceof Change.Delete delete) {
-      begin(DELETE, distance, out);
-      writeRow(delete.subject(), delete.generation(), delete.key(), out);
-    } else if (change instanceof Change.Put put) {
-      begin(put.value() instanceof Value.InFile ? PUT_FILE : PUT, distance, out);
-      writeRow(put.subject(), put.generation(), put.key(), out);
+    Stamp stamp = change.stamp();
+    if (change instanceof Change.Put put) {
+      begin(put.value() instanceof Value.InFile ? PUT_FILE : PUT, distance, stamp, out);
+      writeRow(put, put.key(), stamp, out);
       if (put.value() instanceof Value.InFile staged) {
         out.writeUInt64NoTag(staged.size());
         out.writeFixed32NoTag(staged.checksum());
         Value kept = files.adopt(staged, put.offset());
-        return new Change.Put(put.offset(), put.subject(), put.generation(), put.key(), kept);
+        return new Change.Put(
+            put.offset(), put.subject(), put.generation(), put.key(), kept, stamp);
       }
       out.writeBytesNoTag(put.value().load());
+    } else if (change instanceof Change.Delete delete) {
+      begin(DELETE, distance, stamp, out);
+      writeRow(delete, delete.key(), stamp, out);
+    } else if (change instanceof Change.Ack ack) {
+      begin(ACK, distance, out);
+      out.writeUInt64NoTag(ack.jobId());
+    } else if (change instanceof Change.DeadLetter dead) {
+      begin(DEAD_LETTER, distance, out);
+      out.writeUInt64NoTag(dead.jobId());
+    } else {
+      begin(BLANK, distance, stamp, out);
     }
     return change;
+  }
+
+  private static void begin(int type, long distance, @Nullable Stamp stamp, CodedOutputStream out)
+      throws IOException {
+    int flags = StampCodec.flagsOf(stamp, out.getTotalBytesWritten() == 0);
+    begin(type | flags, distance, out);
+    StampCodec.writeSender(flags, stamp, out);
   }
 
   private static void begin(int type, long distance, CodedOutputStream out) throws IOException {
@@ -52,16 +72,18 @@ public final class RecordCodec {
     out.writeUInt64NoTag(distance);
   }
 
-  private static void writeRow(String subject, long generation, String key, CodedOutputStream out)
+  private static void writeRow(Claim row, String key, @Nullable Stamp stamp, CodedOutputStream out)
       throws IOException {
-    out.writeStringNoTag(subject);
-    out.writeUInt64NoTag(generation);
+    out.writeStringNoTag(row.subject());
+    out.writeUInt64NoTag(row.generation());
     out.writeStringNoTag(key);
+    StampCodec.writeKey(stamp, out);
   }
 
   /**
    * The frame without the records that tombstones cover, or null if it has none. The others keep
-   * their offsets, and those that have a side file are added to {@code withSideFile}.
+   * their offsets, and those that have a side file are added to {@code withSideFile}. A covered
+   * record that has a sender leaves a blank one, with nothing but that sender and its id.
    */
   static @Nullable Frame without(Frame frame, Tombstones tombstones, Set<Long> withSideFile)
       throws IOException {
@@ -75,20 +97,29 @@ public final class RecordCodec {
       int type = in.readRawByte();
       offset += in.readUInt64();
       int body = in.getTotalBytesRead();
+      StampCodec.skipSender(type, in);
+      int end = in.getTotalBytesRead();
       if (!skipAndJudge(type, in, tombstones)) {
-        if (out != null) {
-          begin(type, offset - previous, out);
-          out.writeRawBytes(frame.records().substring(body, in.getTotalBytesRead()));
+        end = in.getTotalBytesRead();
+      } else {
+        if (out == null) {
+          kept = ByteString.newOutput(frame.records().size());
+          out = CodedOutputStream.newInstance(kept);
+          out.writeRawBytes(frame.records().substring(0, start));
         }
-        if (type == PUT_FILE) {
-          withSideFile.add(offset);
+        if ((type & StampCodec.SENDER_FLAGS) == 0) {
+          continue;
         }
-        previous = offset;
-      } else if (out == null) {
-        kept = ByteString.newOutput(frame.records().size());
-        out = CodedOutputStream.newInstance(kept);
-        out.writeRawBytes(frame.records().substring(0, start));
+        type = BLANK | (type & StampCodec.SENDER_FLAGS);
       }
+      if (out != null) {
+        begin(type, offset - previous, out);
+        out.writeRawBytes(frame.records().substring(body, end));
+      }
+      if ((type & TYPE_MASK) == PUT_FILE) {
+        withSideFile.add(offset);
+      }
+      previous = offset;
     }
     if (out == null || kept == null) {
       return null;
@@ -98,14 +129,21 @@ public final class RecordCodec {
   }
 
   /** Reads past a record's body, and says whether a tombstone covers it. */
-  private static boolean skipAndJudge(int type, CodedInputStream in, Tombstones tombstones)
+  private static boolean skipAndJudge(int flaggedType, CodedInputStream in, Tombstones tombstones)
       throws IOException {
-    if (type == ACK) {
+    int type = flaggedType & TYPE_MASK;
+    if (type == BLANK) {
+      return false;
+    }
+    if (type == ACK || type == DEAD_LETTER) {
       in.readUInt64();
       return false;
     }
     boolean covered = tombstones.cover(in.readString(), in.readUInt64());
     in.skipRawBytes(in.readRawVarint32());
+    if ((flaggedType & StampCodec.KEYED) != 0) {
+      in.skipRawBytes(StampCodec.KEY_BYTES);
+    }
     switch (type) {
       case PUT -> in.skipRawBytes(in.readRawVarint32());
       case PUT_FILE -> {
@@ -123,25 +161,36 @@ public final class RecordCodec {
       throws IOException {
     CodedInputStream in = frame.records().newCodedInput();
     long offset = frame.after();
+    StampCodec stamps = new StampCodec();
     while (!in.isAtEnd()) {
       int type = in.readRawByte();
       offset += in.readUInt64();
+      stamps.readSender(type, in);
       changes.add(
-          switch (type) {
-            case PUT, PUT_FILE ->
-                new Change.Put(
-                    offset,
-                    in.readString(),
-                    in.readUInt64(),
-                    in.readString(),
-                    type == PUT
-                        ? new Value.InMemory(in.readBytes())
-                        : files.verified(offset, in.readUInt64(), in.readFixed32()));
-            case DELETE ->
-                new Change.Delete(offset, in.readString(), in.readUInt64(), in.readString());
+          switch (type & TYPE_MASK) {
+            case PUT, PUT_FILE, DELETE -> readWrite(type, offset, in, stamps, files);
             case ACK -> new Change.Ack(offset, in.readUInt64());
+            case DEAD_LETTER -> new Change.DeadLetter(offset, in.readUInt64());
+            case BLANK -> new Change.Blank(offset, stamps.stamp(type));
             default -> throw new IOException("Log record " + offset + " has unknown type " + type);
           });
     }
+  }
+
+  private static Change readWrite(
+      int type, long offset, CodedInputStream in, StampCodec stamps, ValueFiles files)
+      throws IOException {
+    String subject = in.readString();
+    long generation = in.readUInt64();
+    String key = in.readString();
+    Stamp stamp = stamps.readStamp(type, subject, generation, in);
+    if ((type & TYPE_MASK) == DELETE) {
+      return new Change.Delete(offset, subject, generation, key, stamp);
+    }
+    Value value =
+        (type & TYPE_MASK) == PUT
+            ? new Value.InMemory(in.readBytes())
+            : files.verified(offset, in.readUInt64(), in.readFixed32());
+    return new Change.Put(offset, subject, generation, key, value, stamp);
   }
 }

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
-/** Logs finished jobs. An ack only removes, so it needs no gate, and has a budget of its own. */
+/**
+ * Logs finished jobs and dead letters. Neither adds a row, so they need no gate, and have a budget
+ * of their own.
+ */
 final class Acks {
   private static final int MAX_UNAPPLIED = 500_000;
 
@@ -34,17 +37,31 @@ final class Acks {
     if (known.isEmpty()) {
       return CompletableFuture.completedFuture(unknown);
     }
-    if (!room.tryAcquire(known.size())) {
+    return append(known, Change.Ack::new, log).thenApply(durable -> unknown);
+  }
+
+  /** Completes once it is committed that the jobs at these offsets are dead letters. */
+  CompletableFuture<Void> deadLetter(List<Long> offsets, WriteLog log) {
+    return append(offsets, Change.DeadLetter::new, log);
+  }
+
+  private CompletableFuture<Void> append(List<Long> offsets, Fate fate, WriteLog log) {
+    if (!room.tryAcquire(offsets.size())) {
       return CompletableFuture.failedFuture(
           new GateClosedException(
               GateClosedException.Kind.OVERLOADED, "The node has too many acks waiting"));
     }
-    var batch = new Batch(known, room, new CompletableFuture<>());
+    var batch = new Batch(offsets, fate, room, new CompletableFuture<>());
     log.append(batch);
-    return batch.durable().thenApply(durable -> unknown);
+    return batch.durable();
   }
 
-  private record Batch(List<Long> offsets, Semaphore room, CompletableFuture<Void> durable)
+  private interface Fate {
+    Change of(long offset, long job);
+  }
+
+  private record Batch(
+      List<Long> offsets, Fate fate, Semaphore room, CompletableFuture<Void> durable)
       implements Append {
     @Override
     public int size() {
@@ -58,7 +75,7 @@ final class Acks {
 
     @Override
     public Change record(int index, long offset) {
-      return new Change.Ack(offset, offsets.get(index));
+      return fate.of(offset, offsets.get(index));
     }
 
     @Override

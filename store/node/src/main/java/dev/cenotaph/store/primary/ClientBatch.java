@@ -2,6 +2,7 @@ package dev.cenotaph.store.primary;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Refused;
@@ -10,12 +11,13 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.log.Append;
 import dev.cenotaph.store.log.WriteLog;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** A client's writes on their way through the gate and into the log. */
-public record ClientBatch(List<Write> writes, Answers answers, WriteLog log)
+public record ClientBatch(List<Write> writes, Answers answers, WriteLog log, Repeats repeats)
     implements Writes<Write> {
   /** A staged value is charged too, which bounds how many of them can wait. */
   @Override
@@ -31,7 +33,21 @@ public record ClientBatch(List<Write> writes, Answers answers, WriteLog log)
 
   @Override
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
-    var append = new Admitted(admitted, fencePosition, answers, new CompletableFuture<>());
+    Repeats.Sorted sorted = repeats.sort(admitted);
+    if (!sorted.forgotten().isEmpty()) {
+      answers.turnAway(
+          sorted.forgotten(),
+          TurnedAway.Cause.OUTCOME_UNKNOWN,
+          "The shard no longer knows whether it has stored this write");
+    }
+    if (sorted.writes().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    BitSet repeated = sorted.repeated();
+    for (int i = repeated.nextSetBit(0); i >= 0; i = repeated.nextSetBit(i + 1)) {
+      answers.discard(sorted.writes().get(i));
+    }
+    var append = new Admitted(sorted, fencePosition, answers, new CompletableFuture<>());
     log.append(append);
     return append.stored();
   }
@@ -47,25 +63,29 @@ public record ClientBatch(List<Write> writes, Answers answers, WriteLog log)
   }
 
   private record Admitted(
-      List<Write> writes, long fencePosition, Answers answers, CompletableFuture<Void> stored)
+      Repeats.Sorted sorted, long fencePosition, Answers answers, CompletableFuture<Void> stored)
       implements Append {
     @Override
     public int size() {
-      return writes.size();
+      return sorted.writes().size();
     }
 
     @Override
     public Change record(int index, long offset) {
-      Write write = writes.get(index);
+      Stamp stamp = sorted.stamps().get(index);
+      if (sorted.repeated().get(index)) {
+        return new Change.Blank(offset, stamp);
+      }
+      Write write = sorted.writes().get(index);
       Value value = write.value();
       return value == null
-          ? new Change.Delete(offset, write.subject(), write.generation(), write.key())
-          : new Change.Put(offset, write.subject(), write.generation(), write.key(), value);
+          ? new Change.Delete(offset, write.subject(), write.generation(), write.key(), stamp)
+          : new Change.Put(offset, write.subject(), write.generation(), write.key(), value, stamp);
     }
 
     @Override
     public void synced(CompletableFuture<Void> applied) {
-      answers.outcomes().accepted(writes);
+      answers.outcomes().accepted(sorted.writes());
       applied.thenRun(() -> stored.complete(null));
     }
 
@@ -73,9 +93,11 @@ public record ClientBatch(List<Write> writes, Answers answers, WriteLog log)
     public void abandoned(boolean logged) {
       if (logged) {
         answers.turnAway(
-            writes, TurnedAway.Cause.OUTCOME_UNKNOWN, "This node has ceased to be the primary");
+            sorted.writes(),
+            TurnedAway.Cause.OUTCOME_UNKNOWN,
+            "This node has ceased to be the primary");
       } else {
-        answers.notPrimary(writes);
+        answers.notPrimary(sorted.writes());
       }
       stored.complete(null);
     }

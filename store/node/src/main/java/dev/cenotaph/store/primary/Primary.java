@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Primary implements NodeRole {
   private final CopyContext context;
   private final WriteChecks checks;
-  private final Acks acks = new Acks();
   private final Survivors survivors = new Survivors();
   private volatile PrimaryIncarnation current;
 
@@ -75,7 +74,7 @@ public final class Primary implements NodeRole {
     if (log == null) {
       answers.turnAway(sound, TurnedAway.Cause.OVERLOADED, whyOut(now));
     } else {
-      now.store().fencing().gate().write(new ClientBatch(sound, answers, log));
+      now.store().fencing().gate().write(new ClientBatch(sound, answers, log, now.repeats()));
     }
   }
 
@@ -86,7 +85,7 @@ public final class Primary implements NodeRole {
     return log == null || !now.store().opened()
         ? CompletableFuture.failedFuture(
             new GateClosedException(GateClosedException.Kind.QUARANTINED, whyOut(now)))
-        : acks.log(jobIds, log);
+        : now.acks().log(jobIds, log);
   }
 
   private static String whyOut(PrimaryIncarnation now) {

@@ -34,6 +34,8 @@ final class PrimaryIncarnation implements Closeable {
   private final LogThreads threads = new LogThreads();
   private final PrimaryLog log;
   private final StoreIncarnation store;
+  private final Acks acks = new Acks();
+  private final Repeats repeats;
 
   PrimaryIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
@@ -45,8 +47,9 @@ final class PrimaryIncarnation implements Closeable {
     WriteLog sound = log.sound();
     if (sound != null) {
       context.data().keep(sound.lineage());
-      store.nameJobs(new JobIds(sound.lineage()));
+      store.handOutJobs(new JobIds(sound.lineage()), jobs -> acks.deadLetter(jobs, sound));
     }
+    repeats = new Repeats(store::storedWrites);
     log.start(store, store.fencing());
   }
 
@@ -56,6 +59,14 @@ final class PrimaryIncarnation implements Closeable {
 
   StoreIncarnation store() {
     return store;
+  }
+
+  Acks acks() {
+    return acks;
+  }
+
+  Repeats repeats() {
+    return repeats;
   }
 
   PrimaryLog log() {

@@ -1,9 +1,11 @@
 package dev.cenotaph.store.primary;
 
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
@@ -41,6 +43,16 @@ record WriteChecks(Identity identity) {
     if (write.generation() < 0) {
       return new Flaw(Cause.INVALID, "A generation must be below 2^63");
     }
+    String idempotencyKey =
+        write.idempotencyKey() == null ? null : IdempotencyKey.flaw(write.idempotencyKey());
+    if (idempotencyKey != null) {
+      return new Flaw(Cause.INVALID, idempotencyKey);
+    }
+    if (write.sender() != null && !isSound(write.sender(), write.id())) {
+      return new Flaw(
+          Cause.INVALID,
+          "A sender needs an id other than 0, and a start below 2^62. Its writes need ids from settled_below up to 2^63");
+    }
     if (!identity.owns(write.subject())) {
       int shard = identity.store().shardMap().shardOf(write.subject());
       return new Flaw(
@@ -53,5 +65,12 @@ record WriteChecks(Identity identity) {
               .formatted(Limits.VALUE_BYTES, value.size()));
     }
     return null;
+  }
+
+  private static boolean isSound(Sender sender, long id) {
+    return sender.getId() != 0
+        && sender.getStartedAtMs() >>> 62 == 0
+        && sender.getSettledBelow() >= 0
+        && id >= sender.getSettledBelow();
   }
 }

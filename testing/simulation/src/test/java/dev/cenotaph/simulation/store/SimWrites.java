@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -9,6 +10,7 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.primary.ClientBatch;
+import dev.cenotaph.store.primary.Repeats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +51,8 @@ final class SimWrites implements Writes<Write>, Outcomes {
   @Override
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
     admitting.run();
-    return new ClientBatch(writes, new Answers(this), log).admit(admitted, fencePosition);
+    var repeats = new Repeats(() -> new StoredWrites(StoredWrites.Bounds.DEFAULT));
+    return new ClientBatch(writes, new Answers(this), log, repeats).admit(admitted, fencePosition);
   }
 
   @Override

@@ -1,0 +1,94 @@
+package dev.cenotaph.engines.repeats;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.format.SavedSender;
+import dev.cenotaph.protocol.v1.Sender;
+import java.util.BitSet;
+
+/** Which of one sender's writes are stored: a bit for each id that it has yet to settle. */
+final class SenderIds {
+  /** Roughly what the objects around the bits occupy. */
+  static final int OVERHEAD_BYTES = 160;
+
+  private static final long NOT_YET = Long.MAX_VALUE;
+  private static final int LEAST_SHIFT = 512;
+
+  private final long startedAtMs;
+
+  /** Nothing is known of lower ids. */
+  private long floor;
+
+  /** Lower ids may have been stored before the shard last forgot this sender. */
+  private long knownFrom;
+
+  private long firstBit;
+  private BitSet stored = new BitSet();
+
+  SenderIds(Sender sender, boolean perhapsForgotten) {
+    startedAtMs = sender.getStartedAtMs();
+    knownFrom = perhapsForgotten ? NOT_YET : 0;
+  }
+
+  SenderIds(SavedSender saved) {
+    startedAtMs = saved.getStartedAtMs();
+    floor = saved.getFloor();
+    knownFrom = saved.getKnownFrom();
+    firstBit = saved.getFirstBit();
+    stored = BitSet.valueOf(saved.getStored().asReadOnlyByteBuffer());
+  }
+
+  SenderIds(SenderIds original) {
+    startedAtMs = original.startedAtMs;
+    floor = original.floor;
+    knownFrom = original.knownFrom;
+    firstBit = original.firstBit;
+    // BitSet.clone may shrink the original, whose size is being accounted for.
+    stored.or(original.stored);
+  }
+
+  Verdict judge(Sender sender, long id) {
+    if (id < floor) {
+      return Verdict.FORGOTTEN;
+    }
+    if (id - firstBit < stored.size() && stored.get((int) (id - firstBit))) {
+      return Verdict.STORED;
+    }
+    return sender.getResent() && id < knownFrom ? Verdict.FORGOTTEN : Verdict.NEW;
+  }
+
+  /** Notes a stored write. Only the newest {@code window} ids are kept. */
+  void add(Sender sender, long id, int window) {
+    if (knownFrom == NOT_YET && !sender.getResent()) {
+      knownFrom = id;
+    }
+    floor = Math.max(floor, Math.max(Math.min(sender.getSettledBelow(), id), id - window));
+    long unused = floor - firstBit;
+    // A shift copies the bits that stay, so it waits until as many can go.
+    if (unused >= LEAST_SHIFT && unused >= stored.length() / 2) {
+      stored = unused >= stored.length() ? new BitSet() : stored.get((int) unused, stored.length());
+      firstBit = floor;
+    }
+    if (id >= floor) {
+      stored.set((int) (id - firstBit));
+    }
+  }
+
+  long startedAtMs() {
+    return startedAtMs;
+  }
+
+  int bytes() {
+    return OVERHEAD_BYTES + stored.size() / Byte.SIZE;
+  }
+
+  SavedSender toMessage(long id) {
+    return SavedSender.newBuilder()
+        .setId(id)
+        .setStartedAtMs(startedAtMs)
+        .setFloor(floor)
+        .setKnownFrom(knownFrom)
+        .setFirstBit(firstBit)
+        .setStored(ByteString.copyFrom(stored.toByteArray()))
+        .build();
+  }
+}

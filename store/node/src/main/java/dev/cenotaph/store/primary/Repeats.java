@@ -1,0 +1,83 @@
+package dev.cenotaph.store.primary;
+
+import com.google.common.base.Suppliers;
+import dev.cenotaph.engines.repeats.IdempotencyKey;
+import dev.cenotaph.engines.repeats.Stamp;
+import dev.cenotaph.engines.repeats.StoredWrites;
+import dev.cenotaph.engines.repeats.Verdict;
+import dev.cenotaph.store.Write;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the writes that a primary has logged before. It serves one epoch, on the gate's loop.
+ *
+ * <p>It starts from what the engine has applied, and adds each write as it is queued for the log,
+ * committed or not. A repeat is logged too, as a blank record. That follows its original in the
+ * log, so it is confirmed only if the original is. When the epoch ends, this table goes with it,
+ * and with it every write that may never have been committed.
+ */
+public final class Repeats {
+  /** A batch's writes, less the forgotten ones, with a stamp or null for each. */
+  record Sorted(
+      List<Write> writes, List<@Nullable Stamp> stamps, BitSet repeated, List<Write> forgotten) {}
+
+  private final Supplier<StoredWrites> logged;
+
+  /**
+   * @param applied gives a copy of the engine's table. It is first asked when the gate admits a
+   *     write, by which time the engine must hold all of the earlier epochs.
+   */
+  public Repeats(Supplier<StoredWrites> applied) {
+    logged = Suppliers.memoize(applied::get);
+  }
+
+  /** The caller must queue the result for the log before it calls again. */
+  Sorted sort(List<Write> admitted) {
+    int size = admitted.size();
+    var sorted =
+        new Sorted(new ArrayList<>(size), new ArrayList<>(size), new BitSet(), new ArrayList<>());
+    StoredWrites table = logged.get();
+    Write previous = null;
+    for (Write write : admitted) {
+      Stamp stamp = stampOf(write, previous);
+      if (stamp != null) {
+        Verdict verdict = table.judge(stamp);
+        if (verdict == Verdict.FORGOTTEN) {
+          sorted.forgotten().add(write);
+          continue;
+        }
+        if (verdict == Verdict.STORED) {
+          sorted.repeated().set(sorted.writes().size());
+          // A blank record belongs to no subject, so no purge would find a key in it.
+          stamp = stamp.withoutKey();
+        }
+      }
+      if (stamp != null) {
+        table.add(stamp);
+      }
+      sorted.writes().add(write);
+      sorted.stamps().add(stamp);
+      previous = write;
+    }
+    return sorted;
+  }
+
+  private static @Nullable Stamp stampOf(Write write, @Nullable Write previous) {
+    String text = write.idempotencyKey();
+    IdempotencyKey key =
+        text == null ? null : IdempotencyKey.of(write.subject(), write.generation(), text);
+    if (write.sender() == null) {
+      return key == null ? null : new Stamp(null, 0, false, key);
+    }
+    boolean continues =
+        previous != null
+            && Objects.equals(write.sender(), previous.sender())
+            && write.id() == previous.id() + 1;
+    return new Stamp(write.sender(), write.id(), continues, key);
+  }
+}
