@@ -24,14 +24,15 @@ public final class StoreFaults {
 
   /**
    * Those that stop sweeps, confirmations and exports. A row whose owner cannot be named only
-   * raises an alert: any app can write one, and it casts no doubt on another subject's count.
+   * raises an alert: any app can write one, and it casts no doubt on another subject's count. Nor
+   * do undated rows, which hold up only their own subjects' erasures.
    */
   public static List<StoreFault> stopping(List<StoreFault> faults) {
     return faults.stream().filter(fault -> stops(fault.getKind())).toList();
   }
 
   public static boolean stops(StoreFault.Kind kind) {
-    return kind != StoreFault.Kind.UNNAMEABLE_OWNER;
+    return kind != StoreFault.Kind.UNNAMEABLE_OWNER && kind != StoreFault.Kind.UNDATED_ROWS;
   }
 
   /** Names the first few. */

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL that takes a database from the state that it is in to what its file describes. */
 final class AttachScript {
@@ -34,6 +35,7 @@ final class AttachScript {
   private final int format;
   private final List<Schema.Entry> earlier;
   private final RuleChoice choice;
+  private final LeftBehind leftBehind;
 
   /** The format is 0 for a database that is not attached. */
   AttachScript(Sql sql, PostgresConfig config, int format) throws SQLException {
@@ -42,6 +44,7 @@ final class AttachScript {
     this.format = format;
     earlier = format == 0 ? List.of() : format == 1 ? format1Tables() : Schema.entries(sql);
     choice = new RuleChoice(sql, earlier, format < 2 ? earlier.size() : (int) sql.number(LAST_ID));
+    leftBehind = new LeftBehind(sql, format);
   }
 
   String sql() throws SQLException {
@@ -64,6 +67,8 @@ final class AttachScript {
     if (format > 1) {
       // No agent may have seen the fault that this mends.
       script.append(Surveyor.NOTE_REPAIR + " AND " + Faults.MAY_HOLD_ERASED_ROWS + ";\n");
+      script.append(
+          "SELECT cenotaph_private.take_in(relation, id) FROM cenotaph_private.damaged;\n");
     }
     script.append(
         """
@@ -71,6 +76,7 @@ final class AttachScript {
         DELETE FROM cenotaph.attached;
         DELETE FROM cenotaph.impersonal;
         DELETE FROM cenotaph.accepted;
+        DELETE FROM cenotaph.left_behind;
         CREATE SCHEMA cenotaph_rules;
 
         """);
@@ -84,14 +90,16 @@ final class AttachScript {
     }
     for (PersonalTable table : schema.tables) {
       script.append(new FenceScript(schema, table, sql.holds(NAMED_BY_A_TRIGGER, table.oid)).sql());
-      script.append(takeInRows(table));
+      script.append(takeInRows(schema, table));
     }
     return script
         + Sql.resource("privileges.sql")
         + """
+        INSERT INTO cenotaph.dating (attached, link, part) SELECT DISTINCT attached, unnest(unstated), t.relation
+          FROM cenotaph.taken_in t JOIN cenotaph.attached a ON a.id = attached;
         UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
-        DELETE FROM cenotaph.adopting WHERE attached NOT IN (SELECT id FROM cenotaph.attached);
-        SELECT cenotaph.pad(), cenotaph_private.adopt(), cenotaph_private.mend();
+        DELETE FROM cenotaph.dating WHERE attached NOT IN (SELECT id FROM cenotaph.attached);
+        SELECT cenotaph.pad(), cenotaph_private.find_undated(), cenotaph_private.mend();
         SELECT cenotaph_private.bind_views(), cenotaph.renew_link();
         """;
   }
@@ -101,27 +109,34 @@ final class AttachScript {
     if (format < 2) {
       scripts.addAll(List.of(format == 0 ? "state.sql" : "leave-format-1.sql", "format-2.sql"));
     }
-    scripts.addAll(List.of("lease.sql", "link.sql", "judge.sql", "tables.sql"));
+    scripts.addAll(
+        List.of(
+            "lease.sql",
+            "link.sql",
+            "judge.sql",
+            "tables.sql",
+            "undated.sql",
+            "repair.sql",
+            "event-triggers.sql"));
     return scripts;
   }
 
   /** Deals with the rows that were written while this rule's fence did not stand. */
-  private String takeInRows(PersonalTable table) throws SQLException {
+  private String takeInRows(Schema schema, PersonalTable table) throws SQLException {
     Schema.Entry was = choice.earlier(table.oid, table.name);
     String ifItHasRows = "EXISTS (SELECT FROM " + table.name + ")";
     Map<String, Column> columns =
         Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
     StringBuilder script = new StringBuilder();
-    for (Link.Direct link : table.directLinks()) {
-      Column generation = link.generation();
-      boolean known = was != null && was.rule().listed().subject().contains(link.column().name());
-      if (generation == null
-          ? !known
-          : !columns.containsKey(generation.name()) || (was != null && !known)) {
+    for (Link link : table.links) {
+      if (lacksGenerations(link, was, columns)) {
         script.append(
-            "INSERT INTO cenotaph.adopting SELECT %d, %s WHERE %s ON CONFLICT DO NOTHING;\n"
-                .formatted(table.id, Quote.text(link.column().name()), ifItHasRows));
+            "INSERT INTO cenotaph.dating (attached, link) SELECT %d, %s WHERE %s;\n"
+                .formatted(table.id, UndatedRows.name(link), ifItHasRows));
       }
+    }
+    if (!config.accept().contains(table.name) && leftBehind.mayBeIn(schema, table, was)) {
+      script.append("INSERT INTO cenotaph.left_behind VALUES (%d);\n".formatted(table.id));
     }
     if (format > 0
         && (was == null
@@ -130,6 +145,15 @@ final class AttachScript {
       script.append(Surveyor.NOTE_REPAIR + " AND " + ifItHasRows + ";\n");
     }
     return script.toString();
+  }
+
+  /** A generation column is restored with its rows. Nothing else that dates a row is. */
+  private static boolean lacksGenerations(
+      Link link, Schema.@Nullable Entry was, Map<String, Column> columns) {
+    if (link instanceof Link.Direct direct && direct.generation() != null) {
+      return !columns.containsKey(direct.generation().name()) || (was != null && !was.has(link));
+    }
+    return was == null || was.oid() != link.table().oid || !was.has(link);
   }
 
   private List<Schema.Entry> format1Tables() throws SQLException {

@@ -50,6 +50,11 @@ final class Claims {
     return new Claims(aliases, subject -> " AND " + subject + " = " + live, false);
   }
 
+  /** As if every subject but those that pass this test had been erased. */
+  Claims onlyWhere(UnaryOperator<String> test) {
+    return new Claims(aliases, subject -> " AND " + test.apply(subject), false);
+  }
+
   /** A name for a row that no table of the team's is likely to have. */
   String alias() {
     return "\" " + aliases.incrementAndGet() + "\"";
@@ -210,7 +215,7 @@ final class Claims {
         .formatted(link.target().object("rows"), joined, on(link, row, joined));
   }
 
-  private static String on(Link.Via link, String row, String joined) {
+  static String on(Link.Via link, String row, String joined) {
     return Quote.all(
         link.pairs(), pair -> pair.type().equal(pair.other(), joined, pair.own().in(row)));
   }

@@ -51,6 +51,8 @@ public final class Doctor {
                   Schema schema = Schema.read(sql);
                   Unnameable.search(sql, schema)
                       .forEach((table, problem) -> found.add(new Finding(false, table, problem)));
+                  UndatedRows.tables(sql)
+                      .forEach((table, problem) -> found.add(new Finding(false, table, problem)));
                   found.addAll(changedRules(sql));
                   found.addAll(cycles(schema));
                 }

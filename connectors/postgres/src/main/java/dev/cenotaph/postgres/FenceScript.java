@@ -13,6 +13,9 @@ final class FenceScript {
   /** Stands for the table or partition in the scripts that are kept for later partitions. */
   private static final String MEMBER = "\0";
 
+  private static final String VALIDATING =
+      "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
+
   /** More go into a function, or every query would plan them all, and many would be compiled. */
   private static final int MOST_JOINS_IN_A_POLICY = 2;
 
@@ -35,11 +38,13 @@ final class FenceScript {
         + addColumns()
         + view()
         + new TableFunctions(schema, table).sql()
+        + UndatedRows.functions(table)
         + """
         INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
         %s,
         %s,
-        %s);
+        %s,
+        ARRAY[%s]::name[], %s);
         SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member WHERE id = %1$d;
 
         """
@@ -56,7 +61,11 @@ final class FenceScript {
                         triggers.entrySet(),
                         "\n",
                         each -> trigger(each.getKey(), each.getValue()))),
-                format(trigger("zzz_cen_sweep", sweepTrigger())));
+                format(trigger("zzz_cen_sweep", sweepTrigger())),
+                Quote.list(UndatedRows.unstated(table), UndatedRows::name),
+                format(
+                    "CREATE POLICY cenotaph_undated ON %s AS RESTRICTIVE USING (%s OR %s) WITH CHECK (true)"
+                        .formatted(MEMBER, TableFunctions.isDated(table, MEMBER), VALIDATING)));
   }
 
   /** A constant default rewrites no row. */
@@ -104,7 +113,6 @@ final class FenceScript {
 
   private String policy() {
     Claims claims = Claims.forPolicy();
-    String validating = "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
     String start = "CREATE POLICY cenotaph_fence ON " + MEMBER + " AS RESTRICTIVE\n";
     if (table.simple()) {
       Link.Direct link = table.directLinks().get(0);
@@ -121,7 +129,7 @@ final class FenceScript {
                   claims.current(link, MEMBER),
                   link.column().in(MEMBER) + "::text",
                   claims.generation(link, MEMBER),
-                  validating,
+                  VALIDATING,
                   MEMBER,
                   link.subject(MEMBER));
     }
@@ -137,7 +145,7 @@ final class FenceScript {
                 Quote.any(table.links, link -> link.present(MEMBER)),
                 Claims.UNSEEN,
                 TableFunctions.bestClaim(table, MEMBER),
-                validating);
+                VALIDATING);
   }
 
   /** Triggers fire in the order of their names, and zzz_cenotaph must see the final row. */

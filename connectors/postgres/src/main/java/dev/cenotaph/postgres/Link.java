@@ -18,6 +18,11 @@ sealed interface Link {
   /** Those that are set to null to cut it. With none, the other table's rows hold the link. */
   List<Column> cutBy();
 
+  /** Whether each row states its generation for this link, in a column. */
+  default boolean stated() {
+    return this instanceof Direct direct && direct.generation() != null;
+  }
+
   /** That the row has no null in these columns. */
   default String present(String row) {
     return Quote.all(columns(), column -> column.in(row) + " IS NOT NULL");

@@ -161,7 +161,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
               added.stream().map(Fence::getSubject).toArray(String[]::new),
               added.stream().mapToLong(Fence::getGeneration).toArray());
           if (added.stream().anyMatch(fence -> !Generations.isTombstone(fence.getGeneration()))) {
-            sql.run("SELECT cenotaph_private.adopt()");
+            sql.run("SELECT cenotaph_private.find_undated()");
           }
           return true;
         },
@@ -189,10 +189,10 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   public void grant(Supplier<Duration> left) throws IOException {
     fences.transaction(
         sql -> {
-          // Every fence is in, so any row that can be adopted has been.
+          // Every fence is in, so every undated row has been found.
           long now =
               sql.number(
-                  "WITH done AS (DELETE FROM cenotaph.adopting) SELECT cenotaph.epoch() + cenotaph.now_ms()");
+                  "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
         });
   }

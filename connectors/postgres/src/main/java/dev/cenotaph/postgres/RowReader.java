@@ -54,6 +54,7 @@ final class RowReader {
     Page page = new Page(limit);
     return link.transaction(
         sql -> {
+          UndatedRows.requireNone(sql, subject);
           List<Table> tables = Table.all(sql, Schema.read(sql));
           sql.followIndexes();
           int first = after.isEmpty() ? 0 : indexOf(tables, after);
@@ -72,6 +73,7 @@ final class RowReader {
     List<String> parts = parse(key);
     return link.transaction(
         sql -> {
+          UndatedRows.requireNone(sql, subject);
           List<Table> tables = Table.all(sql, Schema.read(sql));
           sql.followIndexes();
           List<Row> rows = new ArrayList<>();

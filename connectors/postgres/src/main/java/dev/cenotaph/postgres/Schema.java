@@ -27,6 +27,17 @@ final class Schema {
     boolean isGone() {
       return name.equals(Long.toString(oid));
     }
+
+    /** Whether this rule has a link of a later rule for the same table. */
+    boolean has(Link link) {
+      if (link instanceof Link.Direct direct) {
+        return rule.listed().subject().contains(direct.column().name());
+      }
+      PostgresConfig.Listed later = link.table().rule.listed();
+      return rule.listed()
+          .via()
+          .contains(later.via().get(link.number() - later.subject().size() - 1));
+    }
   }
 
   /** Each comes after those that it has its owners through. */

@@ -10,7 +10,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the node which tables are covered, and what is wrong. It reads only the catalogue. */
+/** Tells the node which tables are covered, and what is wrong once it has mended what it can. */
 final class Surveyor {
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
 
@@ -27,14 +27,19 @@ final class Surveyor {
           + " WHERE position > 0";
 
   private static final String NOTE_TAKEN_IN =
-      "WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING id) "
+      """
+      WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING attached, relation),
+      noted AS (INSERT INTO cenotaph.dating (attached, link, part)
+        SELECT attached, unnest(unstated), taken.relation FROM taken JOIN cenotaph.attached a ON a.id = attached)
+      """
           + NOTE_REPAIR
-          + " AND EXISTS (TABLE taken)";
+          + " AND EXISTS (TABLE taken) RETURNING 1";
 
   private final Database.Link link;
   private final Doctor doctor;
   private final Unnameable unnameable;
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
+  private final CatalogCache<List<String>> repaired = new CatalogCache<>();
   private final CatalogCache<Survey> catalog = new CatalogCache<>();
 
   Surveyor(Database.Link link, Doctor doctor, Unnameable unnameable) {
@@ -44,17 +49,28 @@ final class Surveyor {
   }
 
   Survey survey() throws IOException {
-    try {
-      link.transaction(sql -> mended.get(sql, same -> sql.texts("SELECT cenotaph_private.mend()")));
-    } catch (IOException e) {
-      LOG.warn("Cannot yet follow a change to the tables: {}", e.getMessage());
+    follow(mended, "SELECT cenotaph_private.mend()");
+    for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
+      LOG.warn("The fence of {} was broken, and has been repaired", table);
     }
     link.transaction(
         sql -> {
-          sql.run(NOTE_TAKEN_IN);
+          if (!sql.texts(NOTE_TAKEN_IN).isEmpty()) {
+            sql.run("SELECT cenotaph_private.find_undated()");
+          }
           return true;
         });
     return link.transaction(this::survey);
+  }
+
+  /** Runs a query if the catalogue has changed. What it cannot yet do shows as a fault. */
+  private List<String> follow(CatalogCache<List<String>> done, String query) {
+    try {
+      return link.transaction(sql -> done.get(sql, same -> sql.texts(query)));
+    } catch (IOException e) {
+      LOG.warn("Cannot yet follow a change to the tables: {}", e.getMessage());
+      return List.of();
+    }
   }
 
   private Survey survey(Sql sql) throws SQLException, IOException {
@@ -62,6 +78,10 @@ final class Surveyor {
     for (var table : unnameable.tables().entrySet()) {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table.getKey(), table.getValue(), false));
+    }
+    for (var table : UndatedRows.tables(sql).entrySet()) {
+      survey.addFaults(
+          Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(

@@ -22,9 +22,9 @@ final class Sweeps {
         AND n_tup_ins > 0 AND schemaname <> 'cenotaph' AND relid NOT IN (SELECT relation FROM cenotaph.member)
         AND coalesce(pg_partition_root(relid), relid)::text NOT IN (TABLE cenotaph.accepted)""";
 
-  private static final String AWAITS_ADOPTION =
+  private static final String AWAITS_REOPENING =
       """
-      SELECT FROM w WHERE through < 9223372036854775807 AND EXISTS (SELECT FROM cenotaph.adopting)
+      SELECT FROM w WHERE through < 9223372036854775807 AND EXISTS (SELECT FROM cenotaph.dating)
         AND NOT EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = w.subject AND generation > through)""";
 
   private final Database.Link link;
@@ -91,7 +91,7 @@ final class Sweeps {
     Schema schema = lastRead;
     return link.transaction(
         sql -> {
-          requireAdopted(sql, targets);
+          requireDated(sql, targets);
           Map<String, Long> before = insertedElsewhere(sql);
           Sweeper sweeper = new Sweeper(sql, schema, targets, limit, cursors);
           sql.followIndexes();
@@ -110,7 +110,7 @@ final class Sweeps {
 
   private Schema recordKeys(Sql sql, Targets targets, Targets fresh, @Nullable KeyCursors cursors)
       throws SQLException, IOException {
-    requireAdopted(sql, targets);
+    requireDated(sql, targets);
     Schema read = Schema.read(sql);
     Targets unrecorded = fresh;
     if (lastRead != null && lastRead.differsFrom(read)) {
@@ -127,10 +127,11 @@ final class Sweeps {
     return read;
   }
 
-  private static void requireAdopted(Sql sql, Targets targets) throws SQLException, IOException {
-    if (!targets.query(sql, AWAITS_ADOPTION, row -> true).isEmpty()) {
+  private static void requireDated(Sql sql, Targets targets) throws SQLException, IOException {
+    if (!targets.query(sql, AWAITS_REOPENING, row -> true).isEmpty()) {
       throw new IOException("Waiting for the reopening, which decides whose the rows are");
     }
+    UndatedRows.requireNone(sql, targets.subjects());
   }
 
   private static Map<String, Long> insertedElsewhere(Sql sql) throws SQLException {

@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -29,8 +28,17 @@ final class TableFunctions {
 
   /** A call that says whether a row has a live claim, and may miss one. */
   static String plainlyShows(PersonalTable table, String row) {
+    return callRowTest(table, "shows", row);
+  }
+
+  /** A call that says whether a row has a claim to show that is not in doubt, or needs none. */
+  static String isDated(PersonalTable table, String row) {
+    return callRowTest(table, "dated", row);
+  }
+
+  private static String callRowTest(PersonalTable table, String name, String row) {
     return "%s(%s)"
-        .formatted(table.object("shows"), Quote.list(table.judgedColumns(), c -> c.in(row)));
+        .formatted(table.object(name), Quote.list(table.judgedColumns(), c -> c.in(row)));
   }
 
   /** That an update fills in a column which anonymizing sets to null. */
@@ -52,7 +60,7 @@ final class TableFunctions {
             table.object("judge") + "() RETURNS trigger",
             table.simple() ? "SECURITY DEFINER" : AS_OWNER,
             new WriteJudge(schema, table).body()));
-    return sql + spare() + adopt() + (table.anonymizes() ? anonymized() : "");
+    return sql + spare() + dated() + (table.anonymizes() ? anonymized() : "");
   }
 
   /**
@@ -93,14 +101,22 @@ final class TableFunctions {
   }
 
   private String shows() {
+    return rowTest("shows", Claims.forPolicy().anyLive(table.links, "t"));
+  }
+
+  /** A function of the judged columns, which the condition reads as the row {@code t}. */
+  private String rowTest(String name, String condition) {
     return function(
         "%s(%s) RETURNS boolean"
-            .formatted(table.object("shows"), Quote.list(judged, TableFunctions::parameterType)),
+            .formatted(table.object(name), Quote.list(judged, TableFunctions::parameterType)),
         "STABLE " + AS_OWNER,
         "BEGIN\n  RETURN (SELECT %s FROM (SELECT %s) t);\nEND"
-            .formatted(
-                Claims.forPolicy().anyLive(table.links, "t"),
-                fields((i, column) -> "$" + (i + 1) + " AS " + column.sql())));
+            .formatted(condition, fields((i, column) -> "$" + (i + 1) + " AS " + column.sql())));
+  }
+
+  /** Whether a row may show though the table has undated rows. See undated.sql. */
+  private String dated() {
+    return rowTest("dated", UndatedRows.shows(table, "t"));
   }
 
   /** Plain "character" would mean one character in a cast. */
@@ -178,46 +194,6 @@ final class TableFunctions {
                 erased, table.anonymizes() || table.keep() != null, bestClaim(table, "OLD")));
   }
 
-  /** Gives one subject column's rows the generations of the subjects who have been reopened. */
-  private String adopt() {
-    List<String> steps = new ArrayList<>();
-    for (Link.Direct link : table.directLinks()) {
-      String older =
-          "f.subject = %s AND NOT f.erased AND %s < f.generation"
-              .formatted(link.subject("t"), claims.generation(link, "t"));
-      String rows = "FROM %s t JOIN cenotaph.fence f ON %s".formatted(table.name, older);
-      Column generation = link.generation();
-      String change =
-          generation == null
-              ? """
-              INSERT INTO cenotaph.key SELECT %s, f.subject, f.generation, %s, f.position %s
-              ON CONFLICT DO NOTHING"""
-                  .formatted(
-                      KeyedHash.of(link.generationKey("t")),
-                      Quote.text(link.generationKind()),
-                      rows)
-              : "PERFORM cenotaph_private.quietly(%d, %s)"
-                  .formatted(
-                      table.id,
-                      Quote.text(
-                          "UPDATE %s t SET %s = f.generation FROM cenotaph.fence f WHERE %s"
-                              .formatted(table.name, generation.sql(), older)));
-      steps.add(
-          """
-            IF $1 = %s AND EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1 AND NOT erased) THEN
-              IF EXISTS (SELECT %s) THEN
-                %s;
-              END IF;
-            END IF;
-          """
-              .formatted(Quote.text(link.column().name()), rows, change));
-    }
-    return function(
-        table.object("adopt") + "(name) RETURNS void",
-        "",
-        "BEGIN\n" + String.join("", steps) + "END");
-  }
-
   /** Refuses to fill in an anonymized row again, and follows the row if its identity changes. */
   private String anonymized() {
     return function(
@@ -258,7 +234,7 @@ final class TableFunctions {
         IntStream.range(0, judged.size()).boxed().toList(), i -> each.apply(i, judged.get(i)));
   }
 
-  private static String function(String signature, String options, String body) {
+  static String function(String signature, String options, String body) {
     return "CREATE FUNCTION %s LANGUAGE plpgsql %s AS %s;\n"
         .formatted(signature, options, Quote.body(body));
   }

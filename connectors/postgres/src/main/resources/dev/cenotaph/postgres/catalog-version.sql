@@ -1,4 +1,4 @@
--- A text that changes whenever anything does that faults.sql, leaks.sql, unclassified.sql or mend() reads.
+-- A text that changes whenever anything does that faults.sql, leaks.sql, unclassified.sql or a repair reads.
 -- A catalogue row gets a new xmin when it is changed. VACUUM and ANALYZE write in place, and leave it.
 SELECT concat_ws(' ', count(*), sum(hashtextextended(xmin::text, 0)), current_setting('fsync'),
   EXISTS (SELECT FROM pg_largeobject_metadata),

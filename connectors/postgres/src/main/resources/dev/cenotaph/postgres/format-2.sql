@@ -22,7 +22,7 @@ CREATE VIEW cenotaph.fence AS TABLE cenotaph_private.fence;
 ALTER TABLE cenotaph_private.fence ENABLE ROW LEVEL SECURITY;
 CREATE POLICY cenotaph_statistics ON cenotaph_private.fence USING (true);
 
--- The personal tables. The three scripts are formats, whose argument is a table or a partition.
+-- The personal tables. The scripts are formats, whose argument is a table or a partition.
 CREATE TABLE cenotaph.attached (
   id integer PRIMARY KEY,
   relation regclass NOT NULL UNIQUE,
@@ -33,7 +33,10 @@ CREATE TABLE cenotaph.attached (
   policy_judges_writes boolean NOT NULL,
   policy_script text NOT NULL,
   trigger_script text NOT NULL,
-  sweep_script text NOT NULL
+  sweep_script text NOT NULL,
+  -- The links that have no generation column, and the policy that hides their undated rows.
+  unstated name[] NOT NULL,
+  undated_script text NOT NULL
 );
 
 -- A name of * stands for every table of the schema.
@@ -42,19 +45,35 @@ CREATE TABLE cenotaph.impersonal (schema name, name name, PRIMARY KEY (schema, n
 -- The file's "accept": what the team vouches for.
 CREATE TABLE cenotaph.accepted (name text PRIMARY KEY);
 
--- Partitions that had rows before they were fenced. The agent moves this news to the state, because
--- a team's long migration must not hold that row's lock.
-CREATE TABLE cenotaph.taken_in (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
-
--- Subject columns whose rows predate their generations. Until the agent has installed every fence,
--- the rows of a reopened subject are taken for its new ones. A restored dump has another copy_id,
--- because its rows may be older than the erasure.
-CREATE TABLE cenotaph.adopting (
-  attached integer,
-  subject name,
-  copy_id bigint NOT NULL DEFAULT 'cenotaph.state'::regclass::oid,
-  PRIMARY KEY (attached, subject)
+-- Tables and partitions that had rows while they were not fenced. The agent moves this news to the
+-- state, because a team's long migration must not hold that row's lock.
+CREATE TABLE cenotaph.taken_in (
+  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+  attached integer NOT NULL,
+  relation regclass NOT NULL
 );
+
+-- Where rows may lack their true generations. Until the agent has installed every fence, these are
+-- searched for the rows of reopened subjects. A link is a subject column, or empty for the joins.
+CREATE TABLE cenotaph.dating (
+  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+  attached integer NOT NULL,
+  link name NOT NULL,
+  -- Null for the whole table.
+  part regclass
+);
+
+-- What those searches found. An entry lapses when its subject is erased again, which takes every row.
+CREATE TABLE cenotaph.undated_link (
+  subject text COLLATE "C",
+  generation bigint,
+  attached integer,
+  link name,
+  PRIMARY KEY (subject, generation, attached, link)
+);
+
+-- Joined tables in which attach found rows that earlier erasures may have left with no owner.
+CREATE TABLE cenotaph.left_behind (attached integer PRIMARY KEY);
 
 -- The views that attach made obey the fence, so that detach can put them back.
 CREATE TABLE cenotaph.bound_view (relation regclass PRIMARY KEY);

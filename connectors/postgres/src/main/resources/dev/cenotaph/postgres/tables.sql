@@ -54,26 +54,57 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION cenotaph_private.guard(relation regclass, attached integer) RETURNS void
-LANGUAGE plpgsql AS $$
+-- Runs statements that the event trigger must not take for the team's.
+CREATE OR REPLACE FUNCTION cenotaph_private.change(statements text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  changing text := current_setting('cenotaph.changing', true);
+BEGIN
+  PERFORM set_config('cenotaph.changing', 'on', true);
+  EXECUTE statements;
+  PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
+END $$;
+
+-- Gives a table the fence's policies, in place of what is left of them.
+CREATE OR REPLACE FUNCTION cenotaph_private.secure(relation regclass, attached integer) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
   was pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
-  scripts cenotaph.attached := (SELECT a FROM cenotaph.attached a WHERE id = guard.attached);
+  policies name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = relation);
+  script text := format('DROP POLICY IF EXISTS cenotaph_fence ON %1$s; DROP POLICY IF EXISTS cenotaph_insert ON %1$s;'
+    || (SELECT policy_script FROM cenotaph.attached WHERE id = secure.attached)
+    || '; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;', relation);
 BEGIN
-  EXECUTE format(scripts.policy_script, relation);
   -- Whoever was exempt from the table's own policies stays exempt from them.
-  IF NOT was.relrowsecurity THEN
-    EXECUTE format('CREATE POLICY cenotaph_anyone ON %1$s USING (true);
+  IF NOT was.relrowsecurity AND 'cenotaph_anyone' <> ALL (policies) THEN
+    script := script || format('DROP POLICY IF EXISTS cenotaph_owner ON %1$s;
+      CREATE POLICY cenotaph_anyone ON %1$s USING (true);
       COMMENT ON POLICY cenotaph_anyone ON %1$s IS %2$L', relation,
-      (SELECT jsonb_agg(polname) FROM cenotaph_private.team_policy p WHERE p.relation = guard.relation));
-  ELSIF NOT was.relforcerowsecurity THEN
-    EXECUTE format('CREATE POLICY cenotaph_owner ON %s TO %s USING (true)', relation, was.relowner::regrole);
+      (SELECT jsonb_agg(polname) FROM cenotaph_private.team_policy p WHERE p.relation = secure.relation));
+  ELSIF NOT was.relforcerowsecurity AND NOT policies && '{cenotaph_anyone, cenotaph_owner}' THEN
+    script := script || format('CREATE POLICY cenotaph_owner ON %s TO %s USING (true)', relation, was.relowner::regrole);
   END IF;
-  EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', relation);
+  PERFORM cenotaph_private.change(script);
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.guard(relation regclass, attached integer) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM cenotaph_private.secure(relation, attached);
   -- A partition inherits its parent's triggers.
-  IF NOT was.relispartition THEN
-    EXECUTE format(scripts.trigger_script, relation);
+  IF NOT (SELECT relispartition FROM pg_class WHERE oid = relation) THEN
+    EXECUTE format((SELECT trigger_script FROM cenotaph.attached WHERE id = guard.attached), relation);
   END IF;
+END $$;
+
+-- Has every erasure verified again, if the table has rows that the fence may not have judged.
+CREATE OR REPLACE FUNCTION cenotaph_private.take_in(relation regclass, attached integer) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('INSERT INTO cenotaph.taken_in (attached, relation) SELECT $1, $2 FROM ONLY %s LIMIT 1', relation)
+    USING attached, relation;
+  -- A write to a parent is judged by the parent's policy, and lands in a partition.
+  PERFORM cenotaph_private.take_in(inhrelid, attached) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
+  WHERE inhparent = relation AND relkind <> 'f';
 END $$;
 
 -- Lets the team's own row-level security take effect, as if the fence had not turned it on first.
@@ -92,6 +123,7 @@ DECLARE
   item record;
   policy name;
 BEGIN
+  PERFORM cenotaph_private.unseal(polrelid) FROM pg_policy WHERE polname = 'cenotaph_seal';
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   FOR item IN SELECT polrelid::regclass AS relation, array_agg(polname) AS ours FROM pg_policy
@@ -134,12 +166,13 @@ BEGIN
   -- Row-level security is not inherited, so each new partition needs its own.
   FOR member IN SELECT m.* FROM cenotaph.member m JOIN pg_class c ON c.oid = relation
       WHERE relation <> root AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (
-        SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence') LOOP
+        SELECT FROM pg_policy WHERE polrelid = relation AND polname IN ('cenotaph_fence', 'cenotaph_seal')) LOOP
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
-    EXECUTE format('INSERT INTO cenotaph.taken_in SELECT FROM ONLY %s LIMIT 1', member.relation);
+    PERFORM cenotaph_private.take_in(member.relation, member.id);
     PERFORM cenotaph_private.guard(member.relation, member.id);
   END LOOP;
+  PERFORM cenotaph_private.hide_undated();
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   -- This trigger costs each update and delete a little, so it is added only where it is needed.
@@ -151,88 +184,4 @@ BEGIN
     END LOOP;
   END IF;
   PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
-END $$;
-
--- Runs a statement of our own without the table's triggers.
-CREATE OR REPLACE FUNCTION cenotaph_private.quietly(attached integer, statement text) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-  item record;
-  again text := '';
-BEGIN
-  FOR item IN SELECT relation, tgname, tgenabled FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
-      WHERE id = quietly.attached AND NOT tgisinternal AND tgenabled IN ('O', 'A') LOOP
-    EXECUTE format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', item.relation, item.tgname);
-    again := again || format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I;', item.relation,
-      CASE item.tgenabled WHEN 'A' THEN 'ALWAYS' END, item.tgname);
-  END LOOP;
-  EXECUTE statement;
-  EXECUTE again;
-END $$;
-
--- Gives the rows in newly attached tables the generations of the subjects who have been reopened.
-CREATE OR REPLACE FUNCTION cenotaph_private.adopt() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  item record;
-BEGIN
-  DELETE FROM cenotaph.adopting WHERE copy_id <> 'cenotaph.state'::regclass::oid;
-  FOR item IN SELECT * FROM cenotaph.adopting LOOP
-    EXECUTE format('SELECT cenotaph_rules.adopt_%s($1)', item.attached) USING item.subject;
-  END LOOP;
-END $$;
-
--- The fence has already turned row-level security on, so the team's own ALTER TABLE changes nothing
--- in the catalogue. Only the statement's text shows what was meant.
-CREATE OR REPLACE FUNCTION cenotaph_private.follow_ddl() RETURNS event_trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
-DECLARE
-  statements text;
-  item record;
-BEGIN
-  IF current_setting('cenotaph.changing', true) = 'on' THEN
-    RETURN;
-  ELSIF TG_EVENT = 'ddl_command_start' THEN
-    -- Turning it on again for these only repairs the fence.
-    PERFORM set_config('cenotaph.unsecured', ARRAY(SELECT c.oid FROM cenotaph.member
-      JOIN pg_class c ON c.oid = relation WHERE NOT (relrowsecurity AND relforcerowsecurity))::text, true);
-    RETURN;
-  END IF;
-  PERFORM cenotaph_private.mend();
-  GET DIAGNOSTICS statements = PG_CONTEXT;
-  statements := replace(statements || ';' || current_query(), '"', '');
-  FOR item IN SELECT DISTINCT relation, '\malter\s+table\s+(if\s+exists\s+)?(only\s+)?([^\s;]+\.)?'
-        || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g') || '\s([^;]*,)?\s*' AS prefix
-      FROM pg_event_trigger_ddl_commands() JOIN cenotaph.member ON relation = objid
-      JOIN pg_class c ON c.oid = objid
-      WHERE TG_TAG = 'ALTER TABLE' AND objid <> ALL (nullif(current_setting('cenotaph.unsecured', true), '')::oid[]) LOOP
-    IF statements ~* (item.prefix || 'enable\s+row\s+level\s+security') THEN
-      PERFORM cenotaph_private.hand_over(item.relation);
-    END IF;
-    IF statements ~* (item.prefix || 'force\s+row\s+level\s+security') THEN
-      PERFORM cenotaph_private.hand_over(item.relation);
-      EXECUTE format('DROP POLICY IF EXISTS cenotaph_owner ON %s', item.relation);
-    END IF;
-  END LOOP;
-END $$;
-
--- Only a superuser, or a hosted database's administrator, may create event triggers.
-CREATE OR REPLACE FUNCTION cenotaph.watch_ddl() RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  DROP EVENT TRIGGER IF EXISTS cenotaph;
-  DROP EVENT TRIGGER IF EXISTS cenotaph_start;
-  CREATE EVENT TRIGGER cenotaph_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
-  EXECUTE FUNCTION cenotaph_private.follow_ddl();
-  CREATE EVENT TRIGGER cenotaph ON ddl_command_end
-  WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA', 'CREATE POLICY', 'CREATE TRIGGER')
-  EXECUTE FUNCTION cenotaph_private.follow_ddl();
-  ALTER EVENT TRIGGER cenotaph_start ENABLE ALWAYS;
-  ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;
-END $$;
-
-DO $$
-BEGIN
-  PERFORM cenotaph.watch_ddl();
-EXCEPTION WHEN insufficient_privilege THEN
-  -- The agent follows changes by itself, within a second.
 END $$;

@@ -171,11 +171,16 @@ abstract class AttachedBank {
 
   /** Inserts rows behind the fence's back. */
   final void plant(String table, String values) throws SQLException {
-    server.sql(
+    unwatched(
         """
         ALTER TABLE %1$s DISABLE TRIGGER zzz_cenotaph; SET session_replication_role = replica;
         INSERT INTO %1$s VALUES %2$s; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cenotaph"""
             .formatted(table, values));
+  }
+
+  /** Runs statements as on a server that has no event trigger. */
+  final void unwatched(String statements) throws SQLException {
+    server.sql("SET cenotaph.changing = on; " + statements);
   }
 
   private void shipIfAble() {

@@ -38,7 +38,7 @@ class FaultsTest extends AttachedBank {
     attachAgain(config.impersonal(), List.of());
     assertThat(repairedAt()).isZero();
 
-    server.sql("ALTER TABLE notes DISABLE TRIGGER ALL; INSERT INTO notes VALUES ('ann')");
+    unwatched("ALTER TABLE notes DISABLE TRIGGER ALL; INSERT INTO notes VALUES ('ann')");
     attachAgain(config.impersonal(), List.of());
 
     assertThat(repairedAt()).isPositive();
@@ -207,7 +207,7 @@ class FaultsTest extends AttachedBank {
     server.sql(
         """
         DO $$BEGIN FOR n IN 1..60 LOOP EXECUTE format('CREATE TABLE a%s ()', n); END LOOP; END$$;
-        ALTER TABLE notes DISABLE TRIGGER ALL""");
+        ALTER TABLE notes DROP cenotaph_generation CASCADE""");
 
     assertThat(faults())
         .hasSize(Faults.MOST)

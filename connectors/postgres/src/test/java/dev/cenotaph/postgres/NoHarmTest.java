@@ -50,7 +50,7 @@ class NoHarmTest extends AttachedBank {
 
   @Test
   void repairingTheFenceByHandLocksNobodyOut() throws Exception {
-    server.sql("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");
+    unwatched("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");
     server.sql("ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
 
     assertThat(sql(app, "TABLE notes")).hasSize(2);

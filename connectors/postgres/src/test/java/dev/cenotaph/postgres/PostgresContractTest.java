@@ -43,6 +43,7 @@ class PostgresContractTest extends CustodyContract {
           PreparedStatement insert =
               connection.prepareStatement("INSERT INTO t VALUES (?, ?, ?)")) {
         connection.setAutoCommit(false);
+        TestServer.sql(connection, "SET LOCAL cenotaph.changing = on");
         TestServer.sql(connection, "ALTER TABLE t DISABLE TRIGGER zzz_cenotaph");
         for (Row row : rows) {
           insert.setString(1, row.subject());

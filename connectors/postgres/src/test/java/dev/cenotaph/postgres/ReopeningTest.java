@@ -101,6 +101,7 @@ class ReopeningTest extends AttachedBank {
         LOANS);
 
     assertThat(store.verifier().survey().getRepairedAtMs()).isPositive();
+    server.sql("SELECT cenotaph.rows_are_new('loans', 'ann')");
     assertThat(store.engine().sweep(List.of(new Target("ann", 2), all("bo")), 9))
         .containsExactly(0, 1);
     assertThat(sql(app, "SELECT l::text FROM loans l")).containsExactly("(ann,,3)");
@@ -121,6 +122,10 @@ class ReopeningTest extends AttachedBank {
         .isThrownBy(() -> store.engine().sweep(old, 9))
         .withMessageContaining("reopening");
     fence("ann", 3);
+    assertThatIOException()
+        .isThrownBy(() -> store.engine().sweep(old, 9))
+        .withMessageContaining("cenotaph.undated");
+    server.sql("SELECT cenotaph.rows_are_new(relation, subject) FROM cenotaph.undated");
 
     assertThat(store.engine().sweep(old, 9)).containsExactly(0);
     store.engine().grant(() -> Duration.ofMinutes(1));

@@ -81,7 +81,7 @@ class SchemaTest extends AttachedBank {
             "ALTER POLICY cenotaph_insert ON notes WITH CHECK (true)",
             "ALTER EVENT TRIGGER cenotaph DISABLE",
             "DROP TABLE notes; CREATE TABLE notes (customer text PRIMARY KEY)")) {
-      server.sql(damage);
+      unwatched(damage);
       assertThat(new Doctor(config).examine()).as(damage).anyMatch(Doctor.Finding::broken);
       assertThatIOException().isThrownBy(() -> count("cy")).withMessageContaining("broken");
 

@@ -54,7 +54,8 @@ class PostgresTest {
     TestCluster cluster = stage.cluster;
     stage.server.sql(
         """
-        BEGIN; ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph; INSERT INTO notes VALUES ('ann', 'x');
+        BEGIN; SET LOCAL cenotaph.changing = on;
+        ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph; INSERT INTO notes VALUES ('ann', 'x');
         ALTER TABLE notes ENABLE ALWAYS TRIGGER zzz_cenotaph; COMMIT""");
     cluster.operate("POST", "/v1/subjects/ann/recheck", Map.of());
     soon().until(() -> cluster.count(PostgresStage.NODE, "ann") == 0);
@@ -65,7 +66,7 @@ class PostgresTest {
   }
 
   private static void confirmNothingWhileBroken(PostgresStage stage) throws Exception {
-    stage.server.sql("ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph");
+    stage.server.sql("ALTER TABLE notes RENAME customer TO client");
     String id = stage.cluster.erase("cy");
     soon()
         .until(
@@ -78,7 +79,7 @@ class PostgresTest {
                     .matches(".*broken fence .*notes.*"));
     assertThat(stage.cluster.erasure(id).get("state").asText()).isEqualTo("partial");
 
-    stage.server.sql("ALTER TABLE notes ENABLE ALWAYS TRIGGER zzz_cenotaph");
+    stage.server.sql("ALTER TABLE notes RENAME client TO customer");
     stage.cluster.awaitComplete(id);
   }
 

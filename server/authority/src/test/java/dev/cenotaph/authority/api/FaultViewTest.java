@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class FaultViewTest {
   @Test
   void rowsWhoseOwnerCannotBeNamedDoNotMakeAStoreFaulty() {
-    assertThat(FaultView.anyStops(List.of(of(Kind.UNNAMEABLE_OWNER)))).isFalse();
+    assertThat(FaultView.anyStops(List.of(of(Kind.UNNAMEABLE_OWNER), of(Kind.UNDATED_ROWS))))
+        .isFalse();
     assertThat(FaultView.anyStops(List.of(of(Kind.UNNAMEABLE_OWNER), of(Kind.COPY)))).isTrue();
   }
 

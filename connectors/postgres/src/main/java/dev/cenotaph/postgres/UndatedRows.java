@@ -1,0 +1,151 @@
+package dev.cenotaph.postgres;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A reopened subject's rows that may be from before its erasure. See undated.sql. */
+final class UndatedRows {
+  private static final String WAY_OUT =
+      "As the agent's role, call cenotaph.rows_are_new or cenotaph.rows_are_old for each row of the"
+          + " view cenotaph.undated. If a subject has both kinds, delete the old ones first";
+
+  private static final String OF_SUBJECTS =
+      "SELECT relation::text FROM cenotaph.undated WHERE subject = ANY (?::text[]) ORDER BY 1 LIMIT 1";
+
+  private static final String BY_TABLE =
+      "SELECT relation::text, count(*) FROM cenotaph.undated GROUP BY 1 ORDER BY 1";
+
+  private UndatedRows() {}
+
+  /** Throws if any of these subjects has such rows. */
+  static void requireNone(Sql sql, String... subjects) throws SQLException, IOException {
+    for (String table : sql.texts(OF_SUBJECTS, (Object) subjects)) {
+      throw new IOException(
+          "%s has rows of this reopened subject that may be from before its erasure. %s"
+              .formatted(table, WAY_OUT));
+    }
+  }
+
+  /** Each table that has such rows, and its problem. */
+  static Map<String, String> tables(Sql sql) throws SQLException {
+    Map<String, String> problems = new LinkedHashMap<>();
+    sql.list(BY_TABLE, row -> Map.entry(row.getString(1), row.getLong(2)))
+        .forEach(
+            table ->
+                problems.put(
+                    table.getKey(),
+                    "has rows of reopened subjects (%d) that may be from before their erasures, so they are hidden. %s"
+                        .formatted(table.getValue(), WAY_OUT)));
+    return problems;
+  }
+
+  /** How the database names a link. Unlike its number, this outlasts a change of the rule. */
+  static String name(Link link) {
+    return Quote.text(link instanceof Link.Direct direct ? direct.column().name() : "");
+  }
+
+  static List<Link> unstated(PersonalTable table) {
+    return table.links.stream().filter(link -> !link.stated()).toList();
+  }
+
+  /** That the row is not live merely by a claim which is in doubt. */
+  static String shows(PersonalTable table, String row) {
+    Claims all = new Claims();
+    Claims trusted =
+        all.onlyWhere(
+            subject ->
+                "NOT EXISTS (SELECT FROM cenotaph.undated \" u\" WHERE \" u\".attached = %d AND \" u\".subject = %s)"
+                    .formatted(table.id, subject));
+    return "NOT %s OR %s"
+        .formatted(
+            all.anyLive(unstated(table), row),
+            Quote.any(table.links, link -> (link.stated() ? all : trusted).live(link, row)));
+  }
+
+  /** The table's own parts of find_undated() and date_rows(). */
+  static String functions(PersonalTable table) {
+    return forEachLink(table, "find_undated", "name, regclass", UndatedRows::find)
+        + forEachLink(table, "date_rows", "name, text, bigint, boolean", UndatedRows::date);
+  }
+
+  private static String forEachLink(
+      PersonalTable table, String name, String parameters, Function<Link, String> step) {
+    String steps =
+        Quote.join(
+            table.links,
+            "",
+            link -> "  IF $1 = %s THEN\n%s\n  END IF;\n".formatted(name(link), step.apply(link)));
+    return TableFunctions.function(
+        "%s(%s) RETURNS void".formatted(table.object(name), parameters),
+        "SET jit = off",
+        "#variable_conflict use_column\nBEGIN\n" + steps + "END");
+  }
+
+  private static String find(Link link) {
+    String older =
+        link.stated()
+            ? new Claims().generation((Link.Direct) link, "t") + " < w.generation"
+            : "true";
+    return """
+        INSERT INTO cenotaph.undated_link SELECT w.subject, w.generation, %d, $1
+        FROM cenotaph_private.reopened w
+        WHERE EXISTS (SELECT %s AND %s AND ($2 IS NULL OR t.tableoid = $2)) ON CONFLICT DO NOTHING;"""
+        .formatted(link.table().id, rows(link, OwnedRows.Scope.BOTH), older);
+  }
+
+  /** A link with no column cannot mark a row as old, so it must have none that would show. */
+  private static String date(Link link) {
+    String subject = "FROM cenotaph_private.reopened w WHERE w.subject = $2 AND w.generation = $3";
+    String ifOld =
+        link.stated()
+            ? ""
+            : """
+            IF NOT $4 AND EXISTS (SELECT %s AND EXISTS (SELECT %s AND %s)) THEN
+              RAISE 'cenotaph: these rows have no generation column, so they cannot be marked as old'
+                USING HINT = 'Delete the old ones, and then call cenotaph.rows_are_new.';
+            END IF;
+            """
+                .formatted(subject, rows(link, OwnedRows.Scope.LIVE), new Claims().live(link, "t"));
+    return link instanceof Link.Direct direct
+        ? ifOld + "IF $4 THEN\n" + renew(direct, subject) + ";\nEND IF;"
+        : ifOld;
+  }
+
+  private static String renew(Link.Direct link, String subject) {
+    PersonalTable table = link.table();
+    Column generation = link.generation();
+    if (generation == null) {
+      return """
+          INSERT INTO cenotaph.key SELECT key.hash, $2, $3, %s, f.position
+          FROM cenotaph.fence f, LATERAL (SELECT w.* %s) w, LATERAL (SELECT %s AS hash %s) key
+          WHERE f.subject = $2 ON CONFLICT DO NOTHING"""
+          .formatted(
+              Quote.text(link.generationKind()),
+              subject,
+              KeyedHash.of(link.generationKey("t")),
+              rows(link, OwnedRows.Scope.BOTH));
+    }
+    String update =
+        """
+        UPDATE %s t SET %s = w.generation FROM cenotaph_private.reopened w
+        WHERE %s AND %s = w.subject AND %s < w.generation AND (w.subject, w.generation) = \
+        """
+            .formatted(
+                table.name,
+                generation.sql(),
+                OwnedRows.sameValue(link, "t"),
+                link.subject("t"),
+                generation.in("t"));
+    return "PERFORM cenotaph_private.quietly(%d, %s || format('(%%L, %%s)', $2, $3))"
+        .formatted(table.id, Quote.text(update));
+  }
+
+  /** FROM and WHERE clauses for the rows {@code t} of the subject {@code w}. */
+  private static String rows(Link link, OwnedRows.Scope scope) {
+    return new OwnedRows(new Claims(), scope).from(link, link.table().name);
+  }
+}

@@ -1,0 +1,89 @@
+-- Undated rows: those of a reopened subject that came in past the fence, with nothing to say whether
+-- they were written before its erasure or after. Showing them could bring erased data back, and
+-- sweeping them could destroy a live customer's. So they are hidden and left, and the erasure is
+-- partial, until the team says which they are.
+
+CREATE OR REPLACE VIEW cenotaph.undated AS
+SELECT DISTINCT a.relation, u.subject, u.generation, u.attached
+FROM cenotaph.undated_link u JOIN cenotaph.fence f USING (subject, generation)
+JOIN cenotaph.attached a ON a.id = u.attached;
+
+-- The reopened subjects, in the shape of the agent's own list of targets.
+CREATE OR REPLACE VIEW cenotaph_private.reopened AS
+SELECT subject COLLATE "default" AS subject, generation, generation AS through, as_numeric,
+  CASE WHEN as_numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN as_numeric::bigint END AS as_bigint,
+  CASE WHEN subject ~ '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' THEN subject::uuid END AS as_uuid
+FROM cenotaph_private.fence,
+  LATERAL (SELECT CASE WHEN subject ~ '^-?[0-9]+([.][0-9]+)?$' THEN subject::numeric END) n (as_numeric)
+WHERE generation > 1 AND NOT erased;
+
+-- A generation column hides an undated row by its default of 1. Any other link needs a policy, which
+-- slows every query, so a table has it only while it has such rows.
+CREATE OR REPLACE FUNCTION cenotaph_private.hide_undated() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+BEGIN
+  FOR item IN SELECT m.relation, a.undated_script, p.oid IS NOT NULL AS hidden
+      FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
+      JOIN pg_class c ON c.oid = m.relation AND relkind <> 'f'
+      LEFT JOIN pg_policy p ON polrelid = m.relation AND polname = 'cenotaph_undated'
+      WHERE (p.oid IS NOT NULL) <> (a.unstated <> '{}' AND a.id IN (SELECT attached FROM cenotaph.undated)) LOOP
+    PERFORM cenotaph_private.change(format(
+      CASE WHEN item.hidden THEN 'DROP POLICY cenotaph_undated ON %s' ELSE item.undated_script END, item.relation));
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.find_undated() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+BEGIN
+  IF EXISTS (SELECT FROM cenotaph.dating) AND EXISTS (SELECT FROM cenotaph_private.reopened) THEN
+    FOR item IN SELECT DISTINCT attached, link, part FROM cenotaph.dating LOOP
+      EXECUTE format('SELECT cenotaph_rules.find_undated_%s($1, $2)', item.attached) USING item.link, item.part;
+    END LOOP;
+    PERFORM cenotaph_private.hide_undated();
+  END IF;
+END $$;
+
+-- Runs a statement of our own without the table's triggers.
+CREATE OR REPLACE FUNCTION cenotaph_private.quietly(attached integer, statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+  again text := '';
+BEGIN
+  FOR item IN SELECT relation, tgname, tgenabled FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
+      WHERE id = quietly.attached AND NOT tgisinternal AND tgenabled IN ('O', 'A') LOOP
+    PERFORM cenotaph_private.change(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', item.relation, item.tgname));
+    again := again || format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I;', item.relation,
+      CASE item.tgenabled WHEN 'A' THEN 'ALWAYS' END, item.tgname);
+  END LOOP;
+  EXECUTE statement;
+  PERFORM cenotaph_private.change(again);
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.date_rows(relation regclass, subject text, are_new boolean)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+  item record;
+BEGIN
+  FOR item IN DELETE FROM cenotaph.undated_link l USING cenotaph.undated u
+      WHERE (u.relation, u.subject) = (date_rows.relation, date_rows.subject)
+        AND (l.subject, l.generation, l.attached) = (u.subject, u.generation, u.attached) RETURNING l.* LOOP
+    EXECUTE format('SELECT cenotaph_rules.date_rows_%s($1, $2, $3, $4)', item.attached)
+      USING item.link, item.subject, item.generation, are_new;
+  END LOOP;
+  IF NOT FOUND THEN
+    RAISE 'cenotaph: % has no undated rows of that subject', relation
+      USING HINT = 'The view cenotaph.undated lists those that there are.';
+  END IF;
+  PERFORM cenotaph_private.hide_undated();
+END $$;
+
+-- States that the subject's undated rows in the table were all written after its reopening.
+CREATE OR REPLACE FUNCTION cenotaph.rows_are_new(relation regclass, subject text) RETURNS void
+LANGUAGE sql AS 'SELECT cenotaph_private.date_rows(relation, subject, true)';
+
+-- States that they are all from before its erasure, which then deals with them by the table's rule.
+CREATE OR REPLACE FUNCTION cenotaph.rows_are_old(relation regclass, subject text) RETURNS void
+LANGUAGE sql AS 'SELECT cenotaph_private.date_rows(relation, subject, false)';
