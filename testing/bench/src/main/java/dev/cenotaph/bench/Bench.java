@@ -97,7 +97,13 @@ public final class Bench {
     }
     environment.release();
     started.history.finish(
-        new Manifest(Manifest.FORMAT, tag, options.workload(), cluster.map(), phases.outages()));
+        new Manifest(
+            Manifest.FORMAT,
+            tag,
+            options.workload(),
+            cluster.map(),
+            phases.outages(),
+            started.health.disturbances()));
     Findings findings = check(history, progress);
     if (!findings.clean() || options.keep()) {
       keepFolder = true;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What to run, and where.
  *
  * @param cluster the {@code cluster.json} of a running cluster, or null to start a fresh one
+ * @param topology a file that describes the fresh cluster, or null for the workload's own
  * @param dir where to make the run's folder, or null for the system's temporary folder
  * @param basePort a fresh cluster's first port, or null to find free ones
  * @param lease what every store of a fresh cluster holds, or null for none
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Options(
     Workload workload,
     @Nullable Path cluster,
+    @Nullable Path topology,
     @Nullable Path dir,
     @Nullable Integer basePort,
     @Nullable Lease lease,

@@ -6,6 +6,7 @@ import dev.cenotaph.bench.check.Findings;
 import dev.cenotaph.bench.faults.Faults.Recovery;
 import dev.cenotaph.bench.load.ErasureTraffic.Erasure;
 import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.bench.measure.BurstMeter;
 import dev.cenotaph.bench.measure.Latencies;
 import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.workload.Plan.Origin;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of a run under their names in the JSON report. One with no sample is null. */
@@ -94,15 +96,31 @@ final class Report {
   void addProbes(Run run) {
     put("confirm_p99_ms_by_store", p99ByStore(run, run.meters.confirmsByStore));
     put("exports_answered", run.meters.exportsAnswered.sum());
+    put("read_backs_answered", run.meters.readBacks.sum());
     put("partials_seen", run.meters.partialsSeen.sum());
     put("purges_seen", run.meters.purgesSeen.sum());
   }
 
-  void addRecoveries(List<Recovery> recoveries) {
+  void addRecoveries(Run run, List<Recovery> recoveries) {
     put("recovery_s", recoveries.stream().map(r -> time(r.tookUs(), S)).toList());
     put(
         "recovery_write_p99_ms",
         recoveries.stream().map(r -> r.window().writes.percentileMs(99)).toList());
+    put("fault_stall_ms", recoveries.stream().map(r -> time(r.stall().longestUs(), MS)).toList());
+    put(
+        "settled_s",
+        Stream.concat(
+                recoveries.stream().map(r -> run.clock.elapsedUs(r.endUs())),
+                run.meters.bursts.stream().map(BurstMeter::endUs))
+            .map(run.meters.settling::settledUs)
+            .map(us -> us.isPresent() ? time(us.getAsLong(), S) : null)
+            .toList());
+    put("burst_writes_per_s", run.meters.bursts.stream().map(BurstMeter::writesPerS).toList());
+  }
+
+  void addDisk(long bytesWritten, Meters meters) {
+    long writes = meters.acknowledged.sum();
+    put("disk_bytes_per_write", writes == 0 ? null : bytesWritten / writes);
   }
 
   void addCpu(String whose, Duration cpu, Meters meters) {

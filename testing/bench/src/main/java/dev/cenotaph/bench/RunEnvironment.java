@@ -7,6 +7,7 @@ import dev.cenotaph.bench.faults.Relay;
 import dev.cenotaph.bench.faults.Targets;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.workload.Fault.Action;
+import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Layout;
@@ -69,7 +70,7 @@ final class RunEnvironment {
     Path given = options.cluster();
     ClusterFile cluster =
         given == null ? layOut(isolates) : adopt(ClusterFile.read(given), isolates);
-    new Targets(cluster.map()).check(workload.faults());
+    new Targets(new Stores(cluster.map()), workload).check();
     return cluster;
   }
 
@@ -94,7 +95,11 @@ final class RunEnvironment {
 
   private ClusterFile layOut(boolean isolates) throws IOException {
     Workload.Topology wanted = options.workload().topology();
-    Topology topology = Topology.standard(wanted.authorityNodes(), wanted.shards());
+    Topology topology =
+        options.topology() == null
+            ? Topology.standard(wanted.authorityNodes(), wanted.shards())
+                .withCopies(wanted.copies())
+            : Topology.read(options.topology());
     if (options.lease() != null) {
       topology = topology.withLease(options.lease());
     }

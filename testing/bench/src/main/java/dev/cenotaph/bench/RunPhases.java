@@ -8,6 +8,7 @@ import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.faults.Machine;
 import dev.cenotaph.bench.faults.OutsideFaults;
 import dev.cenotaph.bench.faults.Rollbacks;
+import dev.cenotaph.bench.faults.ShardWatch;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.load.AuditTrail;
 import dev.cenotaph.bench.load.Clients;
@@ -18,6 +19,7 @@ import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Preloader;
 import dev.cenotaph.bench.load.Probes;
 import dev.cenotaph.bench.load.Proofs;
+import dev.cenotaph.bench.load.ReadBacks;
 import dev.cenotaph.bench.load.ReadTraffic;
 import dev.cenotaph.bench.load.ReplicaWatch;
 import dev.cenotaph.bench.load.Run;
@@ -45,6 +47,7 @@ final class RunPhases {
   private final ErasureTraffic erasures;
   private final List<ReplicaWatch> replicas;
   private final Rollbacks rollbacks;
+  private final ShardWatch shards;
   private final AuditTrail audit;
   private final Report report = new Report();
   private @Nullable Faults faults;
@@ -64,12 +67,14 @@ final class RunPhases {
     erasures = new ErasureTraffic(run, clients, writer, probes);
     replicas = ReplicaWatch.all(run, clients, writer);
     rollbacks = new Rollbacks(run, probes, erasures);
+    shards = new ShardWatch(run, operator, progress::say);
     audit = new AuditTrail(run, clients, environment.folder().resolve("refusals"));
   }
 
   void run(Options options) throws IOException, InterruptedException {
     startCluster();
     run.tasks.start(progress::keepReporting);
+    run.tasks.start(shards::keepWatching);
     setUp();
     if (options.startAt() != null) {
       await(options.startAt());
@@ -102,7 +107,7 @@ final class RunPhases {
       processes = new ProcessMeter(machine.cluster().nodes());
       run.tasks.start(processes::keepSampling);
     }
-    faults = new Faults(run, machine, operator, rollbacks, progress::say);
+    faults = new Faults(run, machine, operator, rollbacks, shards, progress::say);
     run.tasks.start(faults::watchProcesses);
   }
 
@@ -122,6 +127,7 @@ final class RunPhases {
     report.put(
         "set_up_rows_per_s", run.setUpRows * US_PER_S / Math.max(1, run.clock.nowUs() - erasedUs));
     awaitReplicas();
+    shards.startCounting();
     rollbacks.takeCensus();
     run.meters.retries.reset();
   }
@@ -143,11 +149,11 @@ final class RunPhases {
     lastStatusUs = run.clock.nowUs();
     progress.phase("warming up", this::status);
     List<CompletableFuture<Void>> parts = new ArrayList<>();
-    parts.add(WriteTraffic.start(run, writer));
+    parts.add(WriteTraffic.start(run, writer, new ReadBacks(run, clients)));
     parts.add(ReadTraffic.start(run, clients, probes));
     parts.add(run.tasks.start(() -> WorkerTraffic.run(run, clients, writer)));
     parts.add(run.tasks.start(erasures::send));
-    parts.add(run.tasks.start(this::measureCpu));
+    parts.add(run.tasks.start(this::measureProcesses));
     replicas.forEach(replica -> parts.add(run.tasks.start(replica::sample)));
     if (purgeEveryS != null) {
       parts.add(run.tasks.start(() -> keepPurging(purgeEveryS)));
@@ -158,15 +164,17 @@ final class RunPhases {
     run.tasks.awaitAll(parts);
   }
 
-  private void measureCpu() throws InterruptedException {
+  private void measureProcesses() throws InterruptedException {
     run.clock.sleepUntil(run.clock.atUs(0));
     progress.say("measuring for " + run.workload.durationS() + " s");
     Duration own = ownCpu();
     Duration servers = processes == null ? Duration.ZERO : processes.cpu();
+    long written = processes == null ? 0 : processes.bytesWritten();
     run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
     report.addCpu("bench", ownCpu().minus(own), run.meters);
     if (processes != null) {
       report.addCpu("server", processes.cpu().minus(servers), run.meters);
+      report.addDisk(processes.bytesWritten() - written, run.meters);
     }
   }
 
@@ -183,7 +191,8 @@ final class RunPhases {
     writer.drain();
     awaitReplicas();
     report.addWrites(run).addErasures(run, erasures.all());
-    report.addRecoveries(faults == null ? List.of() : faults.recoveries());
+    report.addRecoveries(run, faults == null ? List.of() : faults.recoveries());
+    report.put("takeovers", shards.takeovers());
   }
 
   private void inspect() throws IOException, InterruptedException {
@@ -210,7 +219,8 @@ final class RunPhases {
   }
 
   private void awaitReplicas() throws InterruptedException {
-    progress.phase("waiting for the replicas");
+    progress.phase("waiting for the copies and replicas");
+    shards.awaitInSync();
     run.tasks.awaitAll(
         replicas.stream().map(replica -> run.tasks.start(replica::catchUp)).toList());
   }

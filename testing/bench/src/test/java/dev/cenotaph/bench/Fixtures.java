@@ -16,15 +16,22 @@ import java.util.Map;
 public final class Fixtures {
   private Fixtures() {}
 
-  /** One authority node and the standard stores, of which the ledger has two shards. */
+  /** Three authority nodes and the standard stores, of which the ledger has two shards. */
   public static ClusterMap cluster() {
-    List<StoreSpec> stores = Topology.standard(3, Map.of("ledger", 2)).stores();
+    return cluster(2, 1);
+  }
+
+  public static ClusterMap cluster(int ledgerShards, int copies) {
+    List<StoreSpec> stores =
+        Topology.standard(3, Map.of("ledger", ledgerShards)).withCopies(copies).stores();
     List<NodeSpec> nodes = new ArrayList<>();
-    nodes.add(new NodeSpec("authority-0", null, 0, "", "", List.of(), "", ""));
+    for (int number = 0; number < 3; number++) {
+      nodes.add(new NodeSpec("authority-" + number, null, number, "", "", List.of(), "", ""));
+    }
     for (StoreSpec store : stores) {
-      for (int shard = 0; shard < store.shards(); shard++) {
+      for (int number = 0; number < store.nodeCount(); number++) {
         nodes.add(
-            new NodeSpec(store.nodeName(shard), store.name(), shard, "", "", List.of(), "", ""));
+            new NodeSpec(store.nodeName(number), store.name(), number, "", "", List.of(), "", ""));
       }
     }
     return new ClusterMap("paper", stores, nodes);

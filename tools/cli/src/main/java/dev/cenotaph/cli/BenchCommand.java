@@ -42,7 +42,8 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExamples:%n",
     footer = {
       "  cenotaph bench --workload workloads/small.json",
-      "  cenotaph bench --workload workloads/main.json --duration-s 60 --writes-per-s 300000"
+      "  cenotaph bench --workload workloads/main.json --duration-s 60 --writes-per-s 300000",
+      "  cenotaph bench --workload workloads/main.json --copies 3"
     })
 @SuppressWarnings("NullAway.Init")
 final class BenchCommand implements Callable<Integer> {
@@ -59,6 +60,16 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--writes-per-s", paramLabel = "N", description = "In place of writes.per_s.")
   @Nullable Double writesPerS;
+
+  @Option(names = "--copies", paramLabel = "N", description = "In place of topology.copies.")
+  @Nullable Integer copies;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      description =
+          "Start the stores of this topology file, as up would, rather than the standard 14.")
+  @Nullable Path topology;
 
   @Option(
       names = "--cluster",
@@ -136,18 +147,23 @@ final class BenchCommand implements Callable<Integer> {
     }
     Lease lease = lease();
     checkArgument(
-        cluster == null || (basePort == null && lease == null),
-        "--base-port, --ride-through-s and --lease-s are for a fresh cluster");
+        cluster == null
+            || (basePort == null && lease == null && copies == null && topology == null),
+        "--copies, --topology, --base-port, --ride-through-s and --lease-s are for a fresh cluster");
+    checkArgument(copies == null || topology == null, "Give --copies or --topology, not both");
     checkArgument(purgeEveryS == null || purgeEveryS > 0, "--purge-every-s must be at least 1");
     // The JDK keeps five idle connections to a server, and would open a new one for most look-ups.
     System.setProperty("http.maxConnections", Integer.toString(FinalLookups.SUBJECTS_AT_ONCE));
     Workload toRun = Workload.read(workload).with(seed, durationS, writesPerS);
+    if (copies != null) {
+      toRun = toRun.withCopies(copies);
+    }
     if (slice != null) {
       checkArgument(cluster != null, "--slice needs a --cluster");
       toRun = toRun.sliced(Slice.parse(slice));
     }
     return Bench.run(
-        new Options(toRun, cluster, dir, basePort, lease, startAt, purgeEveryS, keep),
+        new Options(toRun, cluster, topology, dir, basePort, lease, startAt, purgeEveryS, keep),
         Commands::new,
         log);
   }
@@ -204,6 +220,11 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public String leader() throws IOException {
       return http.leader();
+    }
+
+    @Override
+    public void shards(String store, Consumer<JsonNode> shards) throws IOException {
+      http.list("/v1/shards?store=" + store, Long.MAX_VALUE, shards);
     }
 
     @Override

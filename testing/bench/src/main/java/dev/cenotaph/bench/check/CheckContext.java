@@ -2,6 +2,7 @@ package dev.cenotaph.bench.check;
 
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Manifest;
+import dev.cenotaph.bench.history.Manifest.Disturbance;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Stores;
@@ -10,7 +11,12 @@ import java.util.List;
 
 /** What all the rules share: the run's fixed facts, and where to report. */
 record CheckContext(
-    Stores stores, Names names, Values values, List<Outage> outages, Findings findings) {
+    Stores stores,
+    Names names,
+    Values values,
+    List<Outage> outages,
+    List<Disturbance> disturbances,
+    Findings findings) {
   CheckContext(Manifest manifest) {
     this(
         new Stores(manifest.cluster()),
@@ -20,6 +26,7 @@ record CheckContext(
             manifest.run()),
         new Values(manifest.workload().writes()),
         manifest.outages(),
+        manifest.disturbances(),
         new Findings());
   }
 
@@ -27,9 +34,20 @@ record CheckContext(
     report(violation, stores.name(store), evidence);
   }
 
+  /** Names the node, if the history says which it was. */
+  void report(Violation violation, int store, int node, Event evidence) {
+    findings.add(
+        violation,
+        subjectOf(evidence),
+        stores.name(store),
+        node == Event.NONE ? evidence : stores.node(node).name() + " gave " + evidence);
+  }
+
   void report(Violation violation, String place, Event evidence) {
-    String subject =
-        evidence.subject() == Names.FOREIGN ? "unknown" : names.subject(evidence.subject());
-    findings.add(violation, subject, place, evidence);
+    findings.add(violation, subjectOf(evidence), place, evidence);
+  }
+
+  private String subjectOf(Event event) {
+    return event.subject() == Names.FOREIGN ? "unknown" : names.subject(event.subject());
   }
 }

@@ -57,6 +57,7 @@ public final class Checker {
       new RefusalRules(context, timeline).check(ofSubject);
       new ProofRules(context, timeline).check(ofSubject);
       new ReadRules(context, timeline).check(ofSubject);
+      new CopyRules(context, timeline).check(ofSubject);
       new RowRules(context, timeline).check(ofSubject);
     }
     context.findings().checked(events.size());

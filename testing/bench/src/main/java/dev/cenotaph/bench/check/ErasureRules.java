@@ -65,7 +65,10 @@ record ErasureRules(CheckContext context, Timeline timeline) {
         .forEach(node -> context.report(Violation.PENDING_STORE_NOT_NAMED, node, confirmed));
   }
 
-  /** The subject's owners that cannot have heard of this tombstone by the given time. */
+  /**
+   * The nodes with a copy of the subject's shard that cannot have heard of this tombstone by the
+   * given time.
+   */
   private Stream<String> downThroughout(int subject, long generation, long untilUs) {
     long sentUs = timeline.at(generation).sentUs;
     return context.outages().stream()
@@ -77,8 +80,11 @@ record ErasureRules(CheckContext context, Timeline timeline) {
   private boolean owns(String node, int subject) {
     int store = storeOf(node);
     return store >= 0
-        && context.stores().owner(store, context.names().subject(subject))
-            == context.stores().nodeNumber(node);
+        && context
+            .stores()
+            .owner(store, context.names().subject(subject))
+            .nodes()
+            .contains(context.stores().nodeNumber(node));
   }
 
   private int storeOf(String node) {
@@ -111,7 +117,7 @@ record ErasureRules(CheckContext context, Timeline timeline) {
     }
     long newer = events.stream().filter(event -> explainsRow(event, count, erasedThrough)).count();
     if (count.rows() > newer) {
-      context.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count);
+      context.report(Violation.ROWS_AFTER_COMPLETE, count.store(), count.node(), count);
     }
   }
 

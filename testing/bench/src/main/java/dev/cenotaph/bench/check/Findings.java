@@ -3,7 +3,6 @@ package dev.cenotaph.bench.check;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.cenotaph.bench.history.Event;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +17,7 @@ public final class Findings {
   private final List<String> examples = new ArrayList<>();
   private long events;
 
-  synchronized void add(Violation violation, String subject, String place, Event evidence) {
+  synchronized void add(Violation violation, String subject, String place, Object evidence) {
     if (counts.add(violation, 1) < EXAMPLES_EACH) {
       examples.add("%s: subject %s, %s: %s".formatted(violation.label(), subject, place, evidence));
     }

@@ -8,6 +8,7 @@ import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Write;
+import dev.cenotaph.bench.history.Manifest.Disturbance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,8 @@ record RefusalRules(CheckContext context, Timeline timeline) {
 
   /** As much as an audit event tells of the write that caused it. */
   private record Cause(int store, long generation) {}
+
+  private record Unheard(Cause cause, int node, long bootId) {}
 
   void check(List<Event> events) {
     List<Refused> refusals = new ArrayList<>();
@@ -60,21 +63,40 @@ record RefusalRules(CheckContext context, Timeline timeline) {
     };
   }
 
-  /** A write whose answer was lost may have been refused, once. */
+  /**
+   * A write whose answer was lost may have been refused, once. One that the client may have sent
+   * again may also have been refused, unheard, once by each process that it reached.
+   */
   private void blameUnanswered(Iterable<Audited> unclaimed, List<Event> events) {
     Multiset<Cause> unanswered = HashMultiset.create();
+    Multiset<Cause> resent = HashMultiset.create();
     for (Event event : events) {
-      if (event instanceof Write write && write.outcome() == Outcome.UNKNOWN) {
-        unanswered.add(new Cause(write.store(), write.generation()));
+      if (event instanceof Write write) {
+        Cause cause = new Cause(write.store(), write.generation());
+        unanswered.add(cause, write.outcome() == Outcome.UNKNOWN ? 1 : 0);
+        resent.add(cause, mayHaveBeenResent(write) ? 1 : 0);
       }
     }
+    Multiset<Unheard> unheard = HashMultiset.create();
     for (Audited audited : unclaimed) {
       Refusal refusal = audited.refusal();
-      int store = context.stores().storeOf(refusal.node());
-      if (!unanswered.remove(new Cause(store, refusal.observed()))) {
+      Cause cause = new Cause(context.stores().storeOf(refusal.node()), refusal.observed());
+      int before = unheard.add(new Unheard(cause, refusal.node(), refusal.bootId()), 1);
+      if (before >= resent.count(cause) && !unanswered.remove(cause)) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
       }
     }
+  }
+
+  private boolean mayHaveBeenResent(Write write) {
+    for (Disturbance time : context.disturbances()) {
+      if (time.store() == write.store()
+          && write.sentUs() <= time.toUs()
+          && time.fromUs() <= write.doneUs()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void report(Violation violation, Refusal refusal, Event evidence) {

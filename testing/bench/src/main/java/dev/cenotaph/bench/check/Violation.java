@@ -32,9 +32,15 @@ public enum Violation {
   AUDIT_EXPORT_BROKEN,
   /** A live subject's acknowledged write is gone, or an older value is back in its place. */
   ACKNOWLEDGED_WRITE_LOST,
-  /** A primary's read lacked a live row whose write it had acknowledged. */
+  /** A log record or job is there more often than the app itself sent it. */
+  WRITE_STORED_TWICE,
+  /** A job was handed out, or was still queued, after its acknowledgement was confirmed. */
+  ACKNOWLEDGED_JOB_RETURNED,
+  /** At the end, one of a shard's copies counted other rows than its primary gave the scan. */
+  COPIES_DIFFER,
+  /** A read lacked a live row, or had an older value, after the write had been acknowledged. */
   STALE_READ,
-  /** A row that no write accounts for: changed, doubled or made up. */
+  /** A row that no write accounts for: changed, made up, or under a key that has another. */
   ROW_CHANGED,
   /** A row comes from a write that was refused or turned away. */
   REFUSED_WRITE_VISIBLE,

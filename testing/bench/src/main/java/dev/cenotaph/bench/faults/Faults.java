@@ -1,9 +1,10 @@
 package dev.cenotaph.bench.faults;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.cenotaph.bench.history.Event.NEVER;
 import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.load.ErasureTraffic;
@@ -12,26 +13,33 @@ import dev.cenotaph.bench.load.Run;
 import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.workload.Fault;
 import dev.cenotaph.bench.workload.Fault.Action;
-import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.bench.workload.Shard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /** Carries out a workload's faults on a cluster on this machine, each on a thread of its own. */
 public final class Faults {
   private static final Duration LONGEST_RETURN = Duration.ofMinutes(10);
   private static final long ALIVE_POLL_MS = 500;
+  private static final long STALL_AFTER_END_US = 10 * US_PER_S;
 
   private final Run run;
   private final Machine machine;
   private final Operator operator;
   private final Rollbacks rollbacks;
+  private final ShardWatch shards;
+  private final Targets targets;
+  private final Lock restartTurn = new ReentrantLock(true);
   private final Consumer<String> say;
   private final List<NodeControl> controls;
   private final List<Outage> outages = new CopyOnWriteArrayList<>();
@@ -40,23 +48,31 @@ public final class Faults {
   /**
    * How one fault ended.
    *
+   * @param endUs when it was undone
    * @param tookUs from its end until the target served and no older erasure was pending, or NEVER
    */
-  public record Recovery(long tookUs, Meters.Window window) {}
+  public record Recovery(long endUs, long tookUs, Meters.Window window, Meters.Stall stall) {}
 
   /** When a fault was undone, and the window that opened when its nodes served again. */
-  private record Undone(long endUs, long servedUs, Meters.Window window) {}
+  private record Undone(long endUs, long servedUs, Meters.Window window, Meters.Stall stall) {}
 
   private interface NodeStep {
     void run(int node) throws Exception;
   }
 
   public Faults(
-      Run run, Machine machine, Operator operator, Rollbacks rollbacks, Consumer<String> say) {
+      Run run,
+      Machine machine,
+      Operator operator,
+      Rollbacks rollbacks,
+      ShardWatch shards,
+      Consumer<String> say) {
     this.run = run;
     this.machine = machine;
     this.operator = operator;
     this.rollbacks = rollbacks;
+    this.shards = shards;
+    targets = new Targets(run.stores, run.workload);
     this.say = say;
     controls =
         machine.cluster().nodes().stream()
@@ -104,56 +120,127 @@ public final class Faults {
 
   private Undone carryOut(Fault fault) throws InterruptedException {
     run.clock.sleepUntil(run.clock.atUs(fault.atS()));
-    List<Integer> nodes = resolve(fault);
-    Set<String> names = nodes.stream().map(node -> controls.get(node).name()).collect(toSet());
-    say.accept(fault.action().label() + " " + String.join(", ", names));
-    long endUs;
-    if (fault.action() == Action.BACKUP || fault.action() == Action.COPY_DISK) {
-      each(nodes, fault.action() == Action.BACKUP ? this::backUp : this::copyDisk);
-      endUs = run.clock.nowUs();
+    Action action = fault.action();
+    List<Integer> nodes = action == Action.RESTART ? beginInTurn(fault) : begin(fault);
+    long startUs = run.clock.nowUs();
+    Meters.Stall stall = new Meters.Stall(startUs);
+    run.meters.stalls.add(stall);
+    Set<String> names =
+        nodes.stream().map(node -> controls.get(node).name()).collect(toCollection(TreeSet::new));
+    say.accept(action.label() + " " + String.join(", ", names));
+    if (disrupts(action)) {
+      takeOut(action, nodes, names, startUs + (long) (fault.forS() * US_PER_S));
     } else {
-      long undoUs = run.clock.nowUs() + (long) (fault.forS() * US_PER_S);
-      nodes.forEach(run.health::begin);
-      endUs = disrupt(fault.action(), nodes, names, undoUs);
-      each(nodes, node -> awaitServing(node, fault.action()));
+      each(nodes, action == Action.BACKUP ? this::backUp : this::copyDisk);
+    }
+    long endUs = run.clock.nowUs();
+    stall.endAt(endUs + STALL_AFTER_END_US);
+    if (disrupts(action)) {
+      bringBack(action, nodes, names);
     }
     long servedUs = run.clock.nowUs();
-    Meters.Window window = new Meters.Window(Set.copyOf(nodes)::contains, servedUs);
+    boolean[] struck = new boolean[run.stores.shards().size()];
+    nodes.forEach(
+        node -> run.stores.shardsOn(node).forEach(shard -> struck[shard.number()] = true));
+    Meters.Window window = new Meters.Window(shard -> struck[shard.number()], servedUs);
     run.meters.windows.add(window);
-    say.accept(fault.action().label() + " of " + String.join(", ", names) + " is over");
-    return new Undone(endUs, servedUs, window);
+    say.accept(action.label() + " of " + String.join(", ", names) + " is over");
+    return new Undone(endUs, servedUs, window, stall);
   }
 
-  /** Takes the nodes out, and returns the time at which it began to bring them back. */
-  private long disrupt(Action action, List<Integer> nodes, Set<String> names, long undoUs)
+  private static boolean disrupts(Action action) {
+    return action != Action.BACKUP && action != Action.COPY_DISK;
+  }
+
+  /** Finds the target's nodes, and counts them as under the fault from now on. */
+  private List<Integer> begin(Fault fault) throws InterruptedException {
+    List<Integer> nodes = targets.resolve(fault, new CurrentRoles());
+    if (disrupts(fault.action())) {
+      nodes.forEach(run.health::begin);
+    }
+    return nodes;
+  }
+
+  /**
+   * Begins once every shard has all its copies in sync. The map goes on listing a copy for a moment
+   * after it has stopped, so no copy may be under a fault either, and restarts take turns.
+   */
+  private List<Integer> beginInTurn(Fault fault) throws InterruptedException {
+    restartTurn.lockInterruptibly();
+    try {
+      do {
+        run.tasks.await(this::allCopiesUp, Duration.ofDays(1));
+        shards.awaitInSync();
+      } while (!allCopiesUp());
+      return begin(fault);
+    } finally {
+      restartTurn.unlock();
+    }
+  }
+
+  private boolean allCopiesUp() {
+    return run.stores.shards().stream()
+        .filter(Shard::replicated)
+        .flatMap(shard -> shard.nodes().stream())
+        .noneMatch(run.health::down);
+  }
+
+  /** Takes the nodes out, and returns when it is time to bring them back. */
+  private void takeOut(Action action, List<Integer> nodes, Set<String> names, long undoUs)
       throws InterruptedException {
+    // An erasure need not wait for a copy that has never served.
+    List<NodeControl> awaited = nodes.stream().map(controls::get).filter(c -> !c.blank()).toList();
     switch (action) {
-      case ISOLATE -> requireNonNull(machine.relay()).cut(names);
+      case ISOLATE -> cut(nodes, names);
       case PAUSE -> each(nodes, node -> controls.get(node).pause());
+      case RESTART -> each(nodes, node -> controls.get(node).stop(machine.cluster()::stop));
       default -> each(nodes, node -> controls.get(node).kill());
     }
     long fromUs = run.clock.nowUs();
     each(nodes, node -> changeDisk(action, node));
     run.clock.sleepUntil(undoUs);
-    long endUs = run.clock.nowUs();
-    names.forEach(name -> outages.add(new Outage(name, fromUs, endUs)));
+    long toUs = run.clock.nowUs();
+    awaited.forEach(control -> outages.add(new Outage(control.name(), fromUs, toUs)));
+  }
+
+  private void bringBack(Action action, List<Integer> nodes, Set<String> names)
+      throws InterruptedException {
     switch (action) {
       case ISOLATE -> requireNonNull(machine.relay()).heal(names);
       case PAUSE -> each(nodes, node -> controls.get(node).resume());
       default -> each(nodes, node -> controls.get(node).start());
     }
-    return endUs;
+    each(nodes, node -> awaitServing(node, action));
+  }
+
+  /** A cut that the copies could talk around would test nothing, and nobody would notice. */
+  private void cut(List<Integer> nodes, Set<String> names) {
+    Relay relay = requireNonNull(machine.relay());
+    for (int node : nodes) {
+      String name = controls.get(node).name();
+      for (Shard shard : run.stores.shardsOn(node)) {
+        checkState(
+            !shard.replicated()
+                || shard.nodes().stream()
+                    .anyMatch(copy -> relay.carried(name, controls.get(copy).name())),
+            "Cannot isolate %s, whose traffic with the other copies has not passed the relay",
+            name);
+      }
+    }
+    relay.cut(names);
   }
 
   private void changeDisk(Action action, int node) throws IOException {
     NodeControl control = controls.get(node);
-    if (action == Action.RESTORE) {
+    if (action == Action.RESTORE && run.stores.storeOf(node) >= 0) {
       rollbacks.restored(node, operator.restore(control.name()));
     } else if (action == Action.OLD_DISK) {
       control.oldDisk();
       rollbacks.oldDiskPutBack(node);
     } else if (action == Action.EMPTY_DISK) {
       control.emptyDisk();
+    } else if (action == Action.DESTROY) {
+      control.destroy();
     }
   }
 
@@ -171,6 +258,9 @@ public final class Faults {
   }
 
   private void backUp(int node) throws InterruptedException {
+    if (run.stores.storeOf(node) < 0) {
+      return;
+    }
     String name = controls.get(node).name();
     run.tasks.await(
         run.tasks.insist("back up " + name, () -> run.tasks.attempt(() -> operator.backup(name))));
@@ -197,31 +287,29 @@ public final class Faults {
         Duration.ofDays(1));
     long recoveredUs = Math.max(undone.servedUs(), erasures.olderCompleteUs(undone.endUs()));
     undone.window().close(recoveredUs);
-    return new Recovery(
-        recoveredUs == NEVER ? NEVER : recoveredUs - undone.endUs(), undone.window());
+    long tookUs = recoveredUs == NEVER ? NEVER : recoveredUs - undone.endUs();
+    return new Recovery(undone.endUs(), tookUs, undone.window(), undone.stall());
   }
 
-  private List<Integer> resolve(Fault fault) throws InterruptedException {
-    List<Integer> nodes =
-        new Targets(run.stores.cluster())
-            .candidates(fault).stream().map(NodeSpec::name).map(run.stores::nodeNumber).toList();
-    if (!Targets.byRole(fault)) {
-      return nodes;
+  private final class CurrentRoles implements Targets.Roles {
+    @Override
+    public int authorityLeader() throws InterruptedException {
+      AtomicReference<String> name = new AtomicReference<>("");
+      run.tasks.await(
+          run.tasks.insist(
+              "find the leader", () -> run.tasks.attempt(() -> name.set(operator.leader()))));
+      return run.stores.nodeNumber(requireNonNull(name.get()));
     }
-    AtomicReference<String> name = new AtomicReference<>("");
-    run.tasks.await(
-        run.tasks.insist(
-            "find the leader", () -> run.tasks.attempt(() -> name.set(operator.leader()))));
-    int leader = run.stores.nodeNumber(requireNonNull(name.get()));
-    if (fault.target().equals(Targets.LEADER)) {
-      return List.of(leader);
+
+    @Override
+    public int primary(Shard shard) throws InterruptedException {
+      return shards.primary(shard);
     }
-    List<Integer> followers = nodes.stream().filter(node -> node != leader).toList();
-    return List.of(
-        followers.stream()
-            .filter(node -> !run.health.down(node))
-            .findFirst()
-            .orElse(followers.get(0)));
+
+    @Override
+    public boolean sound(int node) {
+      return !run.health.down(node) && shards.inSync(node);
+    }
   }
 
   private void each(List<Integer> nodes, NodeStep step) throws InterruptedException {

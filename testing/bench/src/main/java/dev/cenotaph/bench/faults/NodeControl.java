@@ -2,9 +2,12 @@ package dev.cenotaph.bench.faults;
 
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.launcher.LocalNode;
+import dev.cenotaph.launcher.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** One node's process under faults that may overlap: it runs again when the last one ends. */
 final class NodeControl {
@@ -14,6 +17,7 @@ final class NodeControl {
   private final Path diskCopy;
   private int kills;
   private int pauses;
+  private volatile boolean destroyed;
 
   NodeControl(LocalNode node, Path diskCopy) {
     this.node = node;
@@ -27,6 +31,12 @@ final class NodeControl {
   synchronized void kill() {
     kills++;
     node.kill();
+  }
+
+  /** Like {@link #kill}, but by the given means of stopping cleanly. */
+  synchronized void stop(Consumer<String> cleanly) {
+    kills++;
+    cleanly.accept(name());
   }
 
   synchronized void start() throws IOException {
@@ -62,6 +72,19 @@ final class NodeControl {
     FileTrees.delete(node.folder().data());
   }
 
+  void destroy() throws IOException {
+    destroyed = true;
+    NodeFolder folder = node.folder();
+    for (Path path : List.of(folder.data(), folder.log(), folder.backups(), folder.auditSpool())) {
+      FileTrees.delete(path);
+    }
+  }
+
+  /** Whether it has been destroyed, and has not served since. */
+  boolean blank() {
+    return destroyed;
+  }
+
   void oldDisk() throws IOException {
     if (!Files.exists(diskCopy)) {
       throw new IOException("old_disk needs an earlier copy_disk of " + name());
@@ -79,6 +102,7 @@ final class NodeControl {
 
   boolean serves() throws InterruptedException {
     if (node.isReady()) {
+      destroyed = false;
       return true;
     }
     Thread.sleep(READY_POLL_MS);

@@ -2,7 +2,10 @@ package dev.cenotaph.bench.faults;
 
 import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.bench.workload.Shard;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 
 /**
@@ -18,12 +21,19 @@ public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
   private static final long POLL_MS_PER_NODE = 10;
 
   public void watch() {
-    int[] nodes = run.stores.all().flatMap(store -> Arrays.stream(run.nodes(store))).toArray();
+    int[] nodes =
+        run.shards().stream()
+            .flatMap(shard -> shard.nodes().stream())
+            .mapToInt(node -> node)
+            .distinct()
+            .toArray();
     long gapMs = Math.max(POLL_MS, nodes.length * POLL_MS_PER_NODE);
-    Arrays.stream(nodes).forEach(node -> run.tasks.start(() -> watch(node, gapMs)));
+    AtomicLongArray servedUs = new AtomicLongArray(run.stores.cluster().nodes().size());
+    Arrays.stream(nodes).forEach(node -> run.tasks.start(() -> watch(node, gapMs, servedUs)));
   }
 
-  private void watch(int node, long gapMs) throws InterruptedException {
+  private void watch(int node, long gapMs, AtomicLongArray servedUs) throws InterruptedException {
+    List<Shard> shards = run.stores.shardsOn(node);
     String name = run.stores.node(node).name();
     for (boolean wasReady = true; ; Thread.sleep(gapMs)) {
       long askedUs = run.clock.nowUs();
@@ -37,9 +47,15 @@ public record OutsideFaults(Run run, Operator operator, Consumer<String> say) {
         }
       }
       if (ready) {
-        run.failures.served(node, askedUs);
-      } else {
-        run.failures.excuse(node);
+        servedUs.set(node, askedUs);
+      }
+      for (Shard shard : shards) {
+        if (run.health.down(shard)) {
+          run.failures.excuse(shard.number());
+        } else {
+          long[] times = shard.nodes().stream().mapToLong(servedUs::get).sorted().toArray();
+          run.failures.served(shard.number(), times[times.length - shard.quorum()]);
+        }
       }
       wasReady = ready;
     }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * product. Nodes are advertised as {@code localhost}, and each one's JVM has a hosts file that maps
  * this name to a loopback address of its own, where the relay listens on every node's ports. So the
  * relay knows both ends of a connection. Clients resolve the name as usual, and connect directly.
+ * The shard map hands out the same name, so it makes no difference who learns an address there.
  *
  * <p>A cut link is silent rather than closed, and bytes held up in it arrive once it heals.
  */
@@ -43,6 +45,8 @@ public final class Relay implements Closeable {
   private final AsynchronousChannelGroup group;
   private final List<Set<String>> cuts = new CopyOnWriteArrayList<>();
   private final List<Runnable> heldUp = new ArrayList<>();
+
+  private final Set<Link> used = ConcurrentHashMap.newKeySet();
 
   private record Link(String from, String to) {}
 
@@ -62,6 +66,11 @@ public final class Relay implements Closeable {
 
   public List<String> jvmOptions(String node) {
     return List.of("-Djdk.net.hosts.file=" + folder.resolve(node));
+  }
+
+  /** Whether either node has ever called the other through the relay. */
+  public boolean carried(String one, String other) {
+    return used.contains(new Link(one, other)) || used.contains(new Link(other, one));
   }
 
   /** Cuts these nodes off from all the others, but not from each other. */
@@ -109,6 +118,7 @@ public final class Relay implements Closeable {
         null,
         handler(
             (AsynchronousSocketChannel caller) -> {
+              used.add(link);
               accept(listener, link, port);
               whenOpen(link, () -> connect(caller, link, port));
             },

@@ -12,6 +12,7 @@ import dev.cenotaph.bench.load.Probes;
 import dev.cenotaph.bench.load.Run;
 import dev.cenotaph.bench.load.Throttle;
 import dev.cenotaph.bench.workload.Fault.Action;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.time.Instant;
 import java.util.List;
@@ -68,12 +69,11 @@ public final class Rollbacks {
   /** Counts the rows of every subject to be erased, on each node that will be rolled back. */
   public void takeCensus() throws InterruptedException {
     Throttle throttle = new Throttle(run.tasks, Probes.SUBJECTS_COUNTED_AT_ONCE);
-    Targets targets = new Targets(run.stores.cluster());
+    Targets targets = new Targets(run.stores, run.workload);
     run.workload.faultsInTime().stream()
         .filter(fault -> fault.action() == Action.RESTORE || fault.action() == Action.OLD_DISK)
         .flatMap(fault -> targets.candidates(fault).stream())
-        .filter(node -> node.store() != null)
-        .map(node -> run.stores.nodeNumber(node.name()))
+        .filter(node -> run.stores.storeOf(node) >= 0)
         .filter(node -> run.stores.kind(run.stores.storeOf(node)) != StoreKind.QUEUE)
         .distinct()
         .flatMap(
@@ -131,7 +131,6 @@ public final class Rollbacks {
     if (rollback == null) {
       return;
     }
-    int store = run.stores.storeOf(node);
     int[] subjects = undone(rollback).mapToInt(erasure -> erasure.target.subject()).toArray();
     // Probe in random order. A node sweeps from both ends of its backlog, so any fixed order would
     // meet swept subjects first.
@@ -140,21 +139,24 @@ public final class Rollbacks {
       run.tasks.awaitAll(
           random
               .ints(PROBES_AT_ONCE, 0, subjects.length)
-              .mapToObj(i -> ask(store, subjects[i], rollback.answers()))
+              .mapToObj(i -> ask(node, subjects[i], rollback.answers()))
               .toList());
       Thread.sleep(PROBE_GAP_MS);
     }
   }
 
-  private CompletableFuture<Void> ask(int store, int subject, LongAdder answers) {
+  private CompletableFuture<Void> ask(int node, int subject, LongAdder answers) {
+    int store = run.stores.storeOf(node);
     return CompletableFuture.allOf(
             probes.read(store, subject).thenRun(answers::increment),
-            probes.count(store, subject, false).thenRun(answers::increment))
+            probes
+                .count(run.owner(store, subject), node, subject, false)
+                .thenRun(answers::increment))
         .exceptionally(closed -> null);
   }
 
   private boolean recentlyDown(int node) {
-    return run.health.excusedSince(node, run.clock.nowUs() - PROBING_ONCE_BACK_US);
+    return run.health.downSince(node, run.clock.nowUs() - PROBING_ONCE_BACK_US);
   }
 
   private void add(int node, Action action, long copiedUs) {
@@ -164,9 +166,11 @@ public final class Rollbacks {
   }
 
   private CompletableFuture<Void> count(Holding holding) {
-    int store = run.stores.storeOf(holding.node());
+    Shard shard = run.owner(run.stores.storeOf(holding.node()), holding.subject());
     return run.tasks
-        .insist("count before the run", () -> probes.count(store, holding.subject(), false))
+        .insist(
+            "count before the run",
+            () -> probes.count(shard, holding.node(), holding.subject(), false))
         .thenAccept(rows -> rowsAtStart.put(holding, rows));
   }
 
@@ -179,6 +183,6 @@ public final class Rollbacks {
   private Stream<Erasure> erasuresOn(int node) {
     int store = run.stores.storeOf(node);
     return erasures.all().stream()
-        .filter(e -> run.stores.owner(store, run.names.subject(e.target.subject())) == node);
+        .filter(e -> run.owner(store, e.target.subject()).nodes().contains(node));
   }
 }

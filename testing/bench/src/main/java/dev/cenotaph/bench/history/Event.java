@@ -11,6 +11,9 @@ public sealed interface Event {
   /** The time of an answer that never came. */
   long NEVER = Long.MAX_VALUE;
 
+  /** The node of a count in a history of format 1, and the stream of an unordered write. */
+  int NONE = -1;
+
   int subject();
 
   /** What became of one attempt to write. */
@@ -26,7 +29,12 @@ public sealed interface Event {
     UNKNOWN
   }
 
-  /** One attempt. Retries share the id, from which the value is derived. */
+  /**
+   * One attempt, however often the client sent it. The bench's own retries share the id, from which
+   * the value is derived.
+   *
+   * @param stream the client, if it promises to apply this key's writes in the order of their ids
+   */
   record Write(
       int subject,
       int store,
@@ -35,7 +43,8 @@ public sealed interface Event {
       long key,
       long sentUs,
       long doneUs,
-      Outcome outcome)
+      Outcome outcome,
+      int stream)
       implements Event {
     public boolean mayHaveLanded() {
       return outcome == Outcome.ACCEPTED || outcome == Outcome.UNKNOWN;
@@ -103,11 +112,26 @@ public sealed interface Event {
   /** A read said that these were all of the subject's rows. */
   record Listed(int subject, int store, int rows, long sentUs, long doneUs) implements Event {}
 
+  /**
+   * One copy's answer to a read of one key.
+   *
+   * @param generation 0 if it said that there is no such row
+   */
+  record Fetched(
+      int subject, int node, long key, long generation, int digest, long sentUs, long doneUs)
+      implements Event {}
+
+  /** A job was handed out under this id, in answer to a request sent at this time. */
+  record JobTaken(int subject, int store, long key, long jobId, long sentUs) implements Event {}
+
+  /** The queue confirmed a job's acknowledgement. */
+  record JobAcked(int subject, int store, long key, long jobId, long doneUs) implements Event {}
+
   /** A worker finished with a job, and let it be acknowledged. */
   record JobDone(int subject, int store, long generation, long key, int digest) implements Event {}
 
-  /** A count from beneath the read filter. The last one follows the final scan. */
-  record Count(int subject, int store, long rows, long sentUs, long doneUs, boolean last)
+  /** One copy's count from beneath the read filter. The last one follows the final scan. */
+  record Count(int subject, int store, int node, long rows, long sentUs, long doneUs, boolean last)
       implements Event {}
 
   /** A row of the final scan. */

@@ -9,8 +9,11 @@ import dev.cenotaph.bench.history.Event.Confirmed;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
 import dev.cenotaph.bench.history.Event.ErasedBefore;
+import dev.cenotaph.bench.history.Event.Fetched;
 import dev.cenotaph.bench.history.Event.Intents;
+import dev.cenotaph.bench.history.Event.JobAcked;
 import dev.cenotaph.bench.history.Event.JobDone;
+import dev.cenotaph.bench.history.Event.JobTaken;
 import dev.cenotaph.bench.history.Event.Listed;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
@@ -25,7 +28,10 @@ import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
 import java.util.List;
 
-/** An event on disk: a letter, the subject, then its fields, all as varints. */
+/**
+ * An event on disk: a letter, the subject, then its fields, all as varints. Format 1 has W and N
+ * where format 2 has w and n, which have a field more.
+ */
 final class EventCodec {
   /** No event takes more. */
   static final int MOST_BYTES = 128;
@@ -37,14 +43,22 @@ final class EventCodec {
 
   static void write(Event event, CodedOutputStream out) throws IOException {
     if (event instanceof Write e) {
-      put(out, 'W', e.subject(), e.store(), e.generation(), e.id(), e.id() - e.key());
-      put(out, e.sentUs(), e.doneUs() - e.sentUs(), OUTCOMES.indexOf(e.outcome()));
+      put(out, 'w', e.subject(), e.store(), e.generation(), e.id(), e.id() - e.key());
+      put(out, e.sentUs(), e.doneUs() - e.sentUs(), OUTCOMES.indexOf(e.outcome()), e.stream() + 1L);
     } else if (event instanceof Row e) {
       put(out, 'R', e.subject(), e.store(), e.generation(), e.key());
       out.writeFixed32NoTag(e.digest());
     } else if (event instanceof JobDone e) {
       put(out, 'J', e.subject(), e.store(), e.generation(), e.key());
       out.writeFixed32NoTag(e.digest());
+    } else if (event instanceof JobTaken e) {
+      put(out, 'H', e.subject(), e.store(), e.key(), e.jobId(), e.sentUs());
+    } else if (event instanceof JobAcked e) {
+      put(out, 'D', e.subject(), e.store(), e.key(), e.jobId(), e.doneUs());
+    } else if (event instanceof Fetched e) {
+      put(out, 'G', e.subject(), e.node(), e.key(), e.generation());
+      out.writeFixed32NoTag(e.digest());
+      put(out, e.sentUs(), e.doneUs());
     } else if (event instanceof Served e) {
       put(out, 'S', e.subject(), e.store(), VIAS.indexOf(e.via()), e.generation());
       put(out, e.sentUs(), e.doneUs());
@@ -84,7 +98,8 @@ final class EventCodec {
           e.lapses());
     } else {
       Count e = (Count) event;
-      put(out, 'N', e.subject(), e.store(), e.rows(), e.sentUs(), e.doneUs(), e.last() ? 1 : 0);
+      put(out, 'n', e.subject(), e.store(), e.node(), e.rows());
+      put(out, e.sentUs(), e.doneUs(), e.last() ? 1 : 0);
     }
   }
 
@@ -92,7 +107,20 @@ final class EventCodec {
     int letter = in.readInt32();
     int subject = in.readInt32();
     return switch (letter) {
-      case 'W' -> readWrite(subject, in);
+      case 'W', 'w' -> readWrite(subject, in, letter == 'w');
+      case 'H' ->
+          new JobTaken(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readInt64());
+      case 'D' ->
+          new JobAcked(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readInt64());
+      case 'G' ->
+          new Fetched(
+              subject,
+              in.readInt32(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readFixed32(),
+              in.readInt64(),
+              in.readInt64());
       case 'R' ->
           new Row(subject, in.readInt32(), in.readInt64(), in.readInt64(), in.readFixed32());
       case 'J' ->
@@ -132,10 +160,11 @@ final class EventCodec {
               in.readInt64(),
               in.readInt64(),
               in.readInt32());
-      case 'N' ->
+      case 'N', 'n' ->
           new Count(
               subject,
               in.readInt32(),
+              letter == 'n' ? in.readInt32() : Event.NONE,
               in.readInt64(),
               in.readInt64(),
               in.readInt64(),
@@ -144,15 +173,17 @@ final class EventCodec {
     };
   }
 
-  private static Write readWrite(int subject, CodedInputStream in) throws IOException {
+  private static Write readWrite(int subject, CodedInputStream in, boolean withStream)
+      throws IOException {
     int store = in.readInt32();
     long generation = in.readInt64();
     long id = in.readInt64();
     long key = id - in.readInt64();
     long sentUs = in.readInt64();
     long doneUs = sentUs + in.readInt64();
-    return new Write(
-        subject, store, generation, id, key, sentUs, doneUs, OUTCOMES.get(in.readInt32()));
+    Outcome outcome = OUTCOMES.get(in.readInt32());
+    int stream = withStream ? in.readInt32() - 1 : Event.NONE;
+    return new Write(subject, store, generation, id, key, sentUs, doneUs, outcome, stream);
   }
 
   private static Refusal readRefusal(CodedInputStream in) throws IOException {

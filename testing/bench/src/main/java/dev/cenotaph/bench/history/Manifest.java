@@ -12,13 +12,25 @@ import java.util.List;
  * @param run the tag in the run's subject ids
  */
 public record Manifest(
-    int format, int run, Workload workload, ClusterMap cluster, List<Outage> outages) {
-  public static final int FORMAT = 1;
+    int format,
+    int run,
+    Workload workload,
+    ClusterMap cluster,
+    List<Outage> outages,
+    List<Disturbance> disturbances) {
+  public static final int FORMAT = 2;
 
   /** A time throughout which a node certainly could not hear from the authority. */
   public record Outage(String node, long fromUs, long toUs) {}
 
+  /** A time in which a store had a fault or a takeover, so that a client may have resent writes. */
+  public record Disturbance(int store, long fromUs, long toUs) {}
+
   public Manifest {
-    Formats.check(format, FORMAT);
+    if (format == 1) {
+      disturbances = List.of();
+    } else {
+      Formats.check(format, FORMAT);
+    }
   }
 }

@@ -2,6 +2,8 @@ package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.CountEachRequest;
+import dev.cenotaph.protocol.v1.RowsGrpc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 
 /**
- * Asks one node for raw counts, and puts them in the history. Those that are wanted while a few
- * calls are in flight share the next. Its callers bound how many wait.
+ * Asks one copy of a shard for raw counts, and puts them in the history. Those that are wanted
+ * while a few calls are in flight share the next. Its callers bound how many wait.
  */
 final class Counts {
   private static final int CALLS_IN_FLIGHT = 4;
@@ -20,13 +22,15 @@ final class Counts {
 
   private final Run run;
   private final Clients clients;
+  private final int store;
   private final int node;
   private final Queue<Wanted> waiting = new ArrayDeque<>();
   private int calls;
 
-  Counts(Run run, Clients clients, int node) {
+  Counts(Run run, Clients clients, int store, int node) {
     this.run = run;
     this.clients = clients;
+    this.store = store;
     this.node = node;
   }
 
@@ -54,12 +58,12 @@ final class Counts {
         return;
       }
     }
-    int store = run.stores.storeOf(node);
-    List<String> ids = batch.stream().map(wanted -> run.names.subject(wanted.subject)).toList();
+    CountEachRequest.Builder request = CountEachRequest.newBuilder();
+    batch.forEach(wanted -> request.addSubjects(run.names.subject(wanted.subject)));
     long sentUs = run.clock.nowUs();
     clients
-        .checking(store)
-        .countEach(run.stores.node(node).shard(), ids)
+        .ask(node, RowsGrpc.getCountEachMethod(), request.build())
+        .thenApply(replies -> replies.get(0).getRowsList())
         .thenAcceptAsync(
             rows -> {
               long doneUs = run.clock.nowUs();
@@ -67,7 +71,7 @@ final class Counts {
                 Wanted wanted = batch.get(i);
                 run.history.add(
                     new Event.Count(
-                        wanted.subject, store, rows.get(i), sentUs, doneUs, wanted.last));
+                        wanted.subject, store, node, rows.get(i), sentUs, doneUs, wanted.last));
                 wanted.rows.complete(rows.get(i));
               }
             },

@@ -129,7 +129,7 @@ public final class ErasureTraffic {
   }
 
   private void watchWrites(Erasure whale) {
-    Meters.Window window = new Meters.Window(node -> true, whale.sentUs);
+    Meters.Window window = new Meters.Window(shard -> true, whale.sentUs);
     whale.meanwhile = window;
     run.meters.windows.add(window);
   }

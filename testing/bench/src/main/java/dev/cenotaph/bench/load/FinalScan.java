@@ -3,18 +3,17 @@ package dev.cenotaph.bench.load;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Puts every row of every store node, replicas included, in the history. */
+/** Puts every row of every shard, replicas included, in the history. */
 public final class FinalScan {
   private final Run run;
   private final Clients clients;
@@ -39,30 +38,24 @@ public final class FinalScan {
   }
 
   public void scan() throws InterruptedException {
-    List<CompletableFuture<Void>> scans = new ArrayList<>();
-    for (int store : run.stores.all().toArray()) {
-      for (int node : run.nodes(store)) {
-        scans.add(run.tasks.start(() -> scan(store, node)));
-      }
-    }
-    run.tasks.awaitAll(scans);
+    run.tasks.awaitAll(
+        run.shards().stream().map(shard -> run.tasks.start(() -> scan(shard))).toList());
   }
 
-  private void scan(int store, int node) throws InterruptedException {
-    for (CompletableFuture<RowPage> next = page(store, node, ""); next != null; ) {
+  private void scan(Shard shard) throws InterruptedException {
+    for (CompletableFuture<RowPage> next = page(shard, ""); next != null; ) {
       RowPage page = run.tasks.await(next);
-      next = page.getNext().isEmpty() ? null : page(store, node, page.getNext());
+      next = page.getNext().isEmpty() ? null : page(shard, page.getNext());
       for (Row row : page.getRowsList()) {
-        record(store, row);
+        record(shard.store(), row);
       }
     }
   }
 
-  private CompletableFuture<RowPage> page(int store, int node, String cursor) {
-    int shard = run.stores.node(node).shard();
+  private CompletableFuture<RowPage> page(Shard shard, String cursor) {
     return run.tasks.insist(
-        "scan " + run.stores.node(node).name(),
-        () -> clients.checking(store).scan(shard, cursor, Limits.PAGE_ROWS));
+        "scan " + run.stores.name(shard),
+        () -> clients.checking(shard.store()).scan(shard.index(), cursor, Limits.PAGE_ROWS));
   }
 
   private void record(int store, Row row) throws InterruptedException {

@@ -26,6 +26,9 @@ public interface Operator {
   /** The name of the node that leads the fence log. */
   String leader() throws IOException;
 
+  /** The items of the authority's shard map for one store. */
+  void shards(String store, Consumer<JsonNode> shards) throws IOException;
+
   /** Asks every store to purge, and does not wait for that. */
   void purge() throws IOException;
 

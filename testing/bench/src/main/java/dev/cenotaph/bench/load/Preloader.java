@@ -5,12 +5,12 @@ import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Plan;
 import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.protocol.Limits;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,12 +76,12 @@ public final class Preloader {
     run.tasks.awaitAll(shares);
     writer.drain();
     // A read waits for its engine, so traffic does not begin behind rows that are still unapplied.
-    for (int store : run.stores.primaries().toArray()) {
-      for (int node : run.nodes(store)) {
-        NodeSpec spec = run.stores.node(node);
+    for (Shard shard : run.shards()) {
+      if (run.stores.source(shard).equals(shard)) {
         run.tasks.await(
             run.tasks.insist(
-                "read " + spec.name(), () -> clients.checking(store).scan(spec.shard(), "", 1)));
+                "read " + run.stores.name(shard),
+                () -> clients.checking(shard.store()).scan(shard.index(), "", 1)));
       }
     }
   }
@@ -140,9 +140,9 @@ public final class Preloader {
     }
 
     @Override
-    public void ended(Draft draft, int node, long dueUs, Outcome outcome, long doneUs) {
+    public void ended(Draft draft, Shard shard, long dueUs, Outcome outcome, long doneUs) {
       if (!(outcome instanceof Outcome.Accepted)) {
-        String name = run.stores.node(node).name();
+        String name = run.stores.name(shard);
         run.tasks.fail(
             new IllegalStateException("Set-up cannot write to " + name + ": " + outcome));
       }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Via;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -17,8 +18,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The requests that look for a subject's rows. Each puts what it finds in the history. */
 public final class Probes {
@@ -33,8 +34,10 @@ public final class Probes {
   private final Run run;
   private final Clients clients;
   private final Operator operator;
-  private final Map<Integer, Counts> countsByNode = new ConcurrentHashMap<>();
+  private final Map<Copy, Counts> counts = new ConcurrentHashMap<>();
   private final Semaphore exports = new Semaphore(EXPORTS_AT_ONCE);
+
+  private record Copy(int shard, int node) {}
 
   public Probes(Run run, Clients clients, Operator operator) {
     this.run = run;
@@ -64,25 +67,28 @@ public final class Probes {
     return read(clients.checking(store), store, subject);
   }
 
-  /** The raw count, which is the subject's last if the final scan is over. */
-  public CompletableFuture<Long> count(int store, int subject, boolean last) {
-    return countsByNode
+  /** One copy's raw count, which is the subject's last if the final scan is over. */
+  public CompletableFuture<Long> count(Shard shard, int node, int subject, boolean last) {
+    return counts
         .computeIfAbsent(
-            run.stores.owner(store, run.names.subject(subject)),
-            node -> new Counts(run, clients, node))
+            new Copy(shard.number(), node), copy -> new Counts(run, clients, shard.store(), node))
         .count(subject, last);
   }
 
   /** Reads a subject from every store and, unless too many exports are waiting, exports it. */
   void readEverywhere(int subject) {
-    everywhere(subject, store -> read(store, subject));
+    for (int store : run.stores.all().toArray()) {
+      if (!run.health.down(run.owner(store, subject))) {
+        CompletableFuture<Void> unused = read(store, subject);
+      }
+    }
     if (exports.tryAcquire()) {
       run.tasks.attempt(() -> export(subject)).whenComplete((done, failure) -> exports.release());
     }
   }
 
   CompletableFuture<Void> countEverywhere(int subject) {
-    return everywhere(subject, store -> count(store, subject, false));
+    return countIn(run.stores.all(), subject);
   }
 
   /** Counts the subject's rows in each store that its erasure does not name as pending. */
@@ -98,12 +104,7 @@ public final class Probes {
         store ->
             run.history.add(new Event.Confirmed(subject, store, erasure.getGeneration(), seenUs)));
     run.meters.partialsSeen.add(erasure.getPendingStoresCount() > 0 ? 1 : 0);
-    return everywhere(
-        subject,
-        store ->
-            confirmed.contains(store)
-                ? count(store, subject, false)
-                : CompletableFuture.completedFuture(null));
+    return countIn(confirmed.stream().mapToInt(Integer::intValue), subject);
   }
 
   /** Rows that came before an export broke off were served all the same. */
@@ -128,14 +129,16 @@ public final class Probes {
     run.history.add(new Event.Served(subject, store, via, generation, sentUs, run.clock.nowUs()));
   }
 
-  /** Asks every store whose node is not known to be down. Getting no answer is not a violation. */
-  private CompletableFuture<Void> everywhere(int subject, IntFunction<CompletableFuture<?>> ask) {
-    String id = run.names.subject(subject);
+  /** Asks every copy that is not known to be down. Getting no answer is not a violation. */
+  private CompletableFuture<Void> countIn(IntStream stores, int subject) {
     return CompletableFuture.allOf(
-            run.stores
-                .all()
-                .filter(store -> !run.health.down(run.stores.owner(store, id)))
-                .mapToObj(ask)
+            stores
+                .mapToObj(store -> run.owner(store, subject))
+                .flatMap(
+                    shard ->
+                        shard.nodes().stream()
+                            .filter(node -> !run.health.down(node))
+                            .map(node -> count(shard, node, subject, false)))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(unanswered -> null);
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Shard;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -32,21 +33,21 @@ public final class ReadTraffic implements OpenLoop.Sender {
 
   @Override
   public void send(long dueUs) {
-    int[] copies = run.stores.copies(run.mix.draw(random));
-    int store = copies[random.nextInt(copies.length)];
+    int[] stores = run.stores.withReplicas(run.mix.draw(random));
+    int store = stores[random.nextInt(stores.length)];
     boolean aimed = random.nextDouble() < run.workload.reads().erasedShare();
     int erased = aimed ? draw.erased() : Population.NONE;
     int subject = erased == Population.NONE ? draw.live() : erased;
-    int node = run.stores.owner(store, run.names.subject(subject));
+    Shard shard = run.owner(store, subject);
     int client = random.nextInt(run.workload.writes().clients());
     probes
         .read(clients.store(client, store), store, subject)
         .whenComplete(
             (done, failure) -> {
-              if (run.clock.measured(dueUs) && !run.health.excusedSince(node, dueUs)) {
+              if (run.clock.measured(dueUs) && !run.health.excusedSince(shard, dueUs)) {
                 run.meters.reads.add(run.clock.nowUs() - dueUs);
                 if (failure != null) {
-                  run.failures.count(run.meters.readFailures, node, run.clock.nowUs());
+                  run.failures.count(run.meters.readFailures, shard.number(), run.clock.nowUs());
                 }
               }
             });

@@ -2,8 +2,8 @@ package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,18 +20,18 @@ public final class ReplicaWatch {
   private final Run run;
   private final Clients clients;
   private final Writer writer;
-  private final int node;
+  private final Shard shard;
   private final int store;
   private final int subject;
 
-  private ReplicaWatch(Run run, Clients clients, Writer writer, int node) {
+  private ReplicaWatch(Run run, Clients clients, Writer writer, Shard shard) {
     this.run = run;
     this.clients = clients;
     this.writer = writer;
-    this.node = node;
-    store = run.stores.storeOf(node);
+    this.shard = shard;
+    store = shard.store();
     int unused = run.population.count() + run.workload.preload().whales().size();
-    while (run.stores.owner(store, run.names.subject(unused)) != node) {
+    while (!run.owner(store, unused).equals(shard)) {
       unused++;
     }
     subject = unused;
@@ -39,13 +39,10 @@ public final class ReplicaWatch {
 
   /** One for each replica node. */
   public static List<ReplicaWatch> all(Run run, Clients clients, Writer writer) {
-    List<ReplicaWatch> watches = new ArrayList<>();
-    for (int store : run.stores.all().filter(s -> run.stores.primary(s) != s).toArray()) {
-      for (int node : run.nodes(store)) {
-        watches.add(new ReplicaWatch(run, clients, writer, node));
-      }
-    }
-    return watches;
+    return run.shards().stream()
+        .filter(shard -> !run.stores.source(shard).equals(shard))
+        .map(shard -> new ReplicaWatch(run, clients, writer, shard))
+        .toList();
   }
 
   /** Samples the lag through the measured time. */
@@ -55,7 +52,7 @@ public final class ReplicaWatch {
       Draft marker = writer.draft(subject, run.stores.primary(store), 1);
       if (run.tasks.await(write(marker))) {
         long lagUs = awaitMarker(marker);
-        if (!run.health.excusedSince(node, dueUs)) {
+        if (!run.health.excusedSince(shard, dueUs)) {
           run.meters.replicaLag.addSample(lagUs, SAMPLE_GAP_US);
         }
       }
@@ -92,7 +89,7 @@ public final class ReplicaWatch {
     while (!run.tasks.await(shows(marker))) {
       long waitedUs = run.clock.nowUs() - fromUs;
       if (waitedUs > LONGEST_LAG_US
-          && !run.health.excusedSince(node, run.clock.nowUs() - LONGEST_LAG_US)) {
+          && !run.health.excusedSince(shard, run.clock.nowUs() - LONGEST_LAG_US)) {
         throw new IllegalStateException(name() + " does not catch up with its primary");
       }
       long gapUs =
@@ -110,6 +107,6 @@ public final class ReplicaWatch {
   }
 
   private String name() {
-    return run.stores.node(node).name();
+    return run.stores.name(shard);
   }
 }

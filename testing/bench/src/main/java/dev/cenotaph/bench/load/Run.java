@@ -12,13 +12,15 @@ import dev.cenotaph.bench.workload.Mix;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Plan;
 import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Shard;
+import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /** What every part of one run shares. */
 public final class Run {
@@ -51,7 +53,7 @@ public final class Run {
     plan = Plan.draw(workload);
     population = plan.population();
     health = new Health(stores, clock);
-    meters = new Meters(cluster.stores().size());
+    meters = new Meters(cluster.stores().size(), workload);
     seeds = new SplittableRandom(~workload.seed());
     setUpRows = Preloader.rows(workload, stores, plan);
     long writes =
@@ -60,13 +62,16 @@ public final class Run {
         new Recorder(recordTo, writes * EVENTS_PER_WRITE + workload.subjects().alreadyErased());
   }
 
-  /** A store's nodes that can hold any of this run's subjects. */
-  public int[] nodes(int store) {
-    int[] all = stores.nodes(store);
-    return IntStream.range(0, all.length)
-        .filter(shard -> workload.subjects().slice().reaches(shard, all.length))
-        .map(shard -> all[shard])
-        .toArray();
+  /** The shards that can hold any of this run's subjects. */
+  public List<Shard> shards() {
+    Slice slice = workload.subjects().slice();
+    return stores.shards().stream()
+        .filter(shard -> slice.reaches(shard.index(), stores.shards(shard.store()).size()))
+        .toList();
+  }
+
+  public Shard owner(int store, int subject) {
+    return stores.owner(store, names.subject(subject));
   }
 
   /** A worker that took another slice's job would make it look lost there. */
@@ -74,7 +79,7 @@ public final class Run {
     int slices = workload.subjects().slice().count();
     for (int queue : WorkerTraffic.queues(stores)) {
       checkArgument(
-          workload.workers().count() == 0 || stores.nodes(queue).length % slices == 0,
+          workload.workers().count() == 0 || stores.shards(queue).size() % slices == 0,
           "With workers and %s slices, the shards of %s must be a multiple of that",
           slices,
           stores.name(queue));

@@ -3,6 +3,7 @@ package dev.cenotaph.bench.load;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Values;
@@ -86,6 +87,8 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
     run.history.add(
         new Event.Served(
             subject, queue, Event.Via.JOB, job.generation(), askedUs, run.clock.nowUs()));
+    run.history.add(
+        new Event.JobTaken(subject, queue, Names.keyNumber(job.key()), job.id(), askedUs));
     double holdMs = run.workload.workers().holdMs().at(ThreadLocalRandom.current().nextDouble());
     CompletableFuture<Void> held = new CompletableFuture<>();
     run.tasks.after((long) (holdMs * 1000), () -> held.complete(null));
@@ -121,18 +124,28 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
     }
   }
 
+  @Override
+  public void acknowledged(Job job) {
+    int subject = run.names.subjectNumber(job.subject());
+    if (subject != Names.FOREIGN) {
+      long key = Names.keyNumber(job.key());
+      run.history.add(new Event.JobAcked(subject, queue, key, job.id(), run.clock.nowUs()));
+    }
+  }
+
   private CompletableFuture<Void> putResult(Job job, int store) {
     long id = writer.nextId();
     long dueUs = run.clock.nowUs();
-    int node = run.stores.owner(store, job.subject());
+    Shard shard = run.stores.owner(store, job.subject());
     return job.put(clients.store(client(), store), Names.key(id), writer.value(id, store))
         .whenComplete(
             (done, failure) -> {
               boolean erased = refusedAsErased.remove(id);
-              if (!erased && run.clock.measured(dueUs) && !run.health.excusedSince(node, dueUs)) {
-                run.meters.bystanderStallUs.accumulate(run.clock.nowUs() - dueUs);
+              if (!erased && run.clock.measured(dueUs) && !run.health.excusedSince(shard, dueUs)) {
+                run.meters.waited(dueUs, run.clock.nowUs() - dueUs);
                 if (failure != null) {
-                  run.failures.count(run.meters.bystanderFailures, node, run.clock.nowUs());
+                  run.failures.count(
+                      run.meters.bystanderFailures, shard.number(), run.clock.nowUs());
                 }
               }
             });

@@ -1,20 +1,27 @@
 package dev.cenotaph.bench.load;
 
 import dev.cenotaph.bench.load.Writer.Draft;
+import dev.cenotaph.bench.measure.BurstMeter;
 import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.workload.Population;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.Outcome;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** One thread's share of the clients' writes. It sends to its own clients in turn. */
+/**
+ * One thread's share of the clients' writes. It sends to its own clients in turn, but an overwrite
+ * goes to the client that wrote the key, whose order the checker can then hold the store to.
+ */
 public final class WriteTraffic implements OpenLoop.Sender {
   private static final int SEND_DELAY_SAMPLED_EVERY = 64;
 
   private final Run run;
   private final Writer writer;
+  private final BiConsumer<Draft, Shard> acknowledged;
   private final Workload.Writes writes;
   private final SplittableRandom random;
   private final Population.Draw draw;
@@ -23,9 +30,11 @@ public final class WriteTraffic implements OpenLoop.Sender {
   private final int[] clients;
   private long sent;
 
-  private WriteTraffic(Run run, Writer writer, int thread, int threads) {
+  private WriteTraffic(
+      Run run, Writer writer, BiConsumer<Draft, Shard> acknowledged, int thread, int threads) {
     this.run = run;
     this.writer = writer;
+    this.acknowledged = acknowledged;
     writes = run.workload.writes();
     random = run.random();
     draw = run.population.new Draw(random);
@@ -37,13 +46,14 @@ public final class WriteTraffic implements OpenLoop.Sender {
   }
 
   /** Completes when the last write has been sent. */
-  public static CompletableFuture<Void> start(Run run, Writer writer) {
+  public static CompletableFuture<Void> start(
+      Run run, Writer writer, BiConsumer<Draft, Shard> acknowledged) {
     Workload.Writes writes = run.workload.writes();
     return OpenLoop.start(
         run,
         writes.perS(),
         writes.bursts(),
-        (thread, threads) -> new WriteTraffic(run, writer, thread, threads));
+        (thread, threads) -> new WriteTraffic(run, writer, acknowledged, thread, threads));
   }
 
   @Override
@@ -55,20 +65,23 @@ public final class WriteTraffic implements OpenLoop.Sender {
     }
     int erased = random.nextDouble() < writes.staleShare() ? draw.erased() : Population.NONE;
     if (erased == Population.NONE) {
-      writer.send(client, live(store), dueUs, measure);
+      sendLive(client, store, dueUs);
     } else {
       writer.send(client, writer.draft(erased, store, 1), dueUs, Writer.IGNORE);
     }
   }
 
-  private Draft live(int store) {
+  private void sendLive(int client, int store, long dueUs) {
     WrittenKeys keys = written[store];
     boolean overwrites = writes.overwriteShare() > 0 && !run.stores.appends(store);
     if (overwrites && keys.size > 0 && random.nextDouble() < writes.overwriteShare()) {
       int at = random.nextInt(keys.size);
       if (run.population.generation(keys.subjects[at]) == keys.generations[at]) {
-        return new Draft(
-            keys.subjects[at], store, keys.generations[at], writer.nextId(), keys.keys[at]);
+        Draft draft =
+            new Draft(
+                keys.subjects[at], store, keys.generations[at], writer.nextId(), keys.keys[at]);
+        writer.send(keys.clients[at], draft, dueUs, measure);
+        return;
       }
     }
     int subject;
@@ -79,33 +92,38 @@ public final class WriteTraffic implements OpenLoop.Sender {
     } while (generation % 2 == 0);
     Draft draft = writer.draft(subject, store, generation);
     if (overwrites) {
-      keys.add(draft, random);
+      keys.add(draft, client, random);
     }
-    return draft;
+    writer.send(client, draft, dueUs, measure);
   }
 
-  private void measure(Draft draft, int node, long dueUs, Outcome outcome, long doneUs) {
+  private void measure(Draft draft, Shard shard, long dueUs, Outcome outcome, long doneUs) {
     Meters meters = run.meters;
     boolean accepted = outcome instanceof Outcome.Accepted;
     if (accepted) {
       meters.accepted.increment();
       if (run.clock.measured(doneUs)) {
         meters.acknowledged.increment();
+        for (BurstMeter burst : meters.bursts) {
+          burst.acknowledged(run.clock.elapsedUs(doneUs));
+        }
       }
+      acknowledged.accept(draft, shard);
     } else if (Writer.erased(outcome)) {
       return;
     }
-    if (!run.clock.measured(dueUs) || run.health.excusedSince(node, dueUs)) {
+    if (!run.clock.measured(dueUs) || run.health.excusedSince(shard, dueUs)) {
       return;
     }
     long waitUs = doneUs - dueUs;
     meters.writesByStore.get(draft.store()).add(waitUs);
-    meters.bystanderStallUs.accumulate(waitUs);
+    meters.waited(dueUs, waitUs);
+    meters.settling.add(run.clock.elapsedUs(dueUs), waitUs, accepted);
     if (!accepted) {
-      run.failures.count(meters.bystanderFailures, node, doneUs);
+      run.failures.count(meters.bystanderFailures, shard.number(), doneUs);
     }
     for (Meters.Window window : meters.windows) {
-      if (window.covers(node, dueUs)) {
+      if (window.covers(shard, dueUs)) {
         window.writes.add(waitUs);
       }
     }
@@ -121,13 +139,15 @@ public final class WriteTraffic implements OpenLoop.Sender {
     private final int[] subjects = new int[CAPACITY];
     private final byte[] generations = new byte[CAPACITY];
     private final long[] keys = new long[CAPACITY];
+    private final int[] clients = new int[CAPACITY];
     private int size;
 
-    void add(Draft draft, SplittableRandom random) {
+    void add(Draft draft, int client, SplittableRandom random) {
       int at = size < CAPACITY ? size++ : random.nextInt(CAPACITY);
       subjects[at] = draft.subject();
       generations[at] = (byte) draft.generation();
       keys[at] = draft.key();
+      clients[at] = client;
     }
   }
 }

@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.workload.Names;
+import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.RefusalEvent;
 import dev.cenotaph.client.Write;
+import dev.cenotaph.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,19 +19,19 @@ import java.util.function.Consumer;
 
 /** Sends writes as an app would, retrying what may yet succeed, and records every attempt. */
 public final class Writer {
-  static final Ending IGNORE = (draft, node, dueUs, outcome, doneUs) -> {};
+  static final Ending IGNORE = (draft, shard, dueUs, outcome, doneUs) -> {};
 
   private static final long GIVE_UP_US = 30 * US_PER_S;
   private static final long FIRST_BACKOFF_US = 5_000;
   private static final long LONGEST_BACKOFF_US = 320_000;
 
   /**
-   * With this many retries pending for a node, a write fails at once. That bounds memory, as an app
-   * must, and limits the load on a dead node.
+   * With this many retries pending for a shard, a write fails at once. That bounds memory, as an
+   * app must, and limits the load on a dead shard.
    */
-  private static final int RETRIES_PER_NODE = 500_000;
+  private static final int RETRIES_PER_SHARD = 500_000;
 
-  private static final int RETRIES_PER_DOWN_NODE = 5_000;
+  private static final int RETRIES_PER_DOWN_SHARD = 5_000;
 
   private final Run run;
   private final Sink sink;
@@ -44,17 +46,17 @@ public final class Writer {
   }
 
   /** A write before it has a value. Its key is its own id unless it overwrites. */
-  record Draft(int subject, int store, int generation, long id, long key) {}
+  public record Draft(int subject, int store, int generation, long id, long key) {}
 
   /** Told how a write ended, after any retries. */
   interface Ending {
-    void ended(Draft draft, int node, long dueUs, Outcome outcome, long doneUs);
+    void ended(Draft draft, Shard shard, long dueUs, Outcome outcome, long doneUs);
   }
 
   public Writer(Run run, Sink sink) {
     this.run = run;
     this.sink = sink;
-    retrying = new AtomicIntegerArray(run.stores.cluster().nodes().size());
+    retrying = new AtomicIntegerArray(run.stores.shards().size());
   }
 
   long nextId() {
@@ -87,7 +89,7 @@ public final class Writer {
     begun.increment();
     long sentUs = run.clock.nowUs();
     return outcome -> {
-      record(draft, sentUs, outcome, run.clock.nowUs());
+      record(draft, Event.NONE, sentUs, outcome, run.clock.nowUs());
       ended.increment();
     };
   }
@@ -97,7 +99,7 @@ public final class Writer {
     return outcome instanceof Outcome.Erased || outcome instanceof Outcome.Stale;
   }
 
-  private void record(Draft draft, long sentUs, Outcome outcome, long doneUs) {
+  private void record(Draft draft, int stream, long sentUs, Outcome outcome, long doneUs) {
     run.history.add(
         new Event.Write(
             draft.subject(),
@@ -107,7 +109,8 @@ public final class Writer {
             draft.key(),
             sentUs,
             doneUs,
-            classify(outcome)));
+            classify(outcome),
+            stream));
     if (outcome instanceof Outcome.Refused refused) {
       RefusalEvent event = refused.refusal();
       Event.Refusal refusal =
@@ -143,7 +146,7 @@ public final class Writer {
     private final long dueUs;
     private final Ending ending;
     private final Write write;
-    private final int node;
+    private final Shard shard;
     private long sentUs;
     private long backoffUs;
 
@@ -153,7 +156,7 @@ public final class Writer {
       this.dueUs = dueUs;
       this.ending = ending;
       String subject = run.names.subject(draft.subject());
-      node = run.stores.owner(draft.store(), subject);
+      shard = run.stores.owner(draft.store(), subject);
       ByteString value = value(draft.id(), draft.store());
       write = Write.put(subject, draft.generation(), Names.key(draft.key()), value);
     }
@@ -167,25 +170,27 @@ public final class Writer {
     @Override
     public void accept(Outcome outcome) {
       long doneUs = run.clock.nowUs();
-      record(draft, sentUs, outcome, doneUs);
+      // The client keeps the order of one thread's writes, but not of retries or large values.
+      boolean ordered = backoffUs == 0 && write.value().size() <= Limits.VALUE_BYTES;
+      record(draft, ordered ? client : Event.NONE, sentUs, outcome, doneUs);
       if (backoffUs > 0) {
-        retrying.decrementAndGet(node);
+        retrying.decrementAndGet(shard.number());
       }
       if ((outcome.retryable() || outcome instanceof Outcome.Unknown) && mayRetry(doneUs)) {
-        retrying.incrementAndGet(node);
+        retrying.incrementAndGet(shard.number());
         run.meters.retries.increment();
         backoffUs = Math.min(LONGEST_BACKOFF_US, Math.max(FIRST_BACKOFF_US, 2 * backoffUs));
         run.tasks.after(backoffUs, this);
       } else {
-        ending.ended(draft, node, dueUs, outcome, doneUs);
+        ending.ended(draft, shard, dueUs, outcome, doneUs);
         ended.increment();
       }
     }
 
     private boolean mayRetry(long nowUs) {
       return nowUs - dueUs < GIVE_UP_US
-          && retrying.get(node)
-              < (run.health.down(node) ? RETRIES_PER_DOWN_NODE : RETRIES_PER_NODE);
+          && retrying.get(shard.number())
+              < (run.health.down(shard) ? RETRIES_PER_DOWN_SHARD : RETRIES_PER_SHARD);
     }
   }
 }

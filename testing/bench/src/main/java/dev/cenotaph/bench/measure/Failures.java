@@ -7,36 +7,36 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Counts failed requests to nodes under no fault. A fault from outside is noticed only at the next
- * poll, so what failed since the node last served is then taken back.
+ * Counts failed requests to shards that no fault excuses. A fault from outside is noticed only at
+ * the next poll, so what failed since the shard last served is then taken back.
  */
 public final class Failures {
   private record Failure(LongAdder counter, long atUs) {}
 
   private final Map<Integer, Queue<Failure>> sinceLastPoll = new ConcurrentHashMap<>();
 
-  public void count(LongAdder counter, int node, long atUs) {
+  public void count(LongAdder counter, int shard, long atUs) {
     counter.increment();
-    Queue<Failure> recent = sinceLastPoll.get(node);
+    Queue<Failure> recent = sinceLastPoll.get(shard);
     if (recent != null) {
       recent.add(new Failure(counter, atUs));
     }
   }
 
-  /** A poll sent at this time found the node serving, so the failures before it count. */
-  public void served(int node, long askedUs) {
-    recent(node).removeIf(failure -> failure.atUs() < askedUs);
+  /** A poll sent at this time found the shard serving, so the failures before it count. */
+  public void served(int shard, long askedUs) {
+    recent(shard).removeIf(failure -> failure.atUs() < askedUs);
   }
 
-  /** A poll found the node not serving. */
-  public void excuse(int node) {
-    Queue<Failure> recent = recent(node);
+  /** A poll found the shard not serving. */
+  public void excuse(int shard) {
+    Queue<Failure> recent = recent(shard);
     for (Failure failure = recent.poll(); failure != null; failure = recent.poll()) {
       failure.counter().decrement();
     }
   }
 
-  private Queue<Failure> recent(int node) {
-    return sinceLastPoll.computeIfAbsent(node, any -> new ConcurrentLinkedQueue<>());
+  private Queue<Failure> recent(int shard) {
+    return sinceLastPoll.computeIfAbsent(shard, any -> new ConcurrentLinkedQueue<>());
   }
 }

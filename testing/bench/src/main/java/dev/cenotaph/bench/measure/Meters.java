@@ -1,10 +1,12 @@
 package dev.cenotaph.bench.measure;
 
+import dev.cenotaph.bench.workload.Shard;
+import dev.cenotaph.bench.workload.Workload;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The figures that traffic adds to as it goes. Unless noted, they cover the measured time. */
@@ -27,6 +29,10 @@ public final class Meters {
   public final LongAdder jobsDone = new LongAdder();
   public final List<Window> windows = new CopyOnWriteArrayList<>();
 
+  public final List<BurstMeter> bursts;
+  public final Settling settling;
+  public final List<Stall> stalls = new CopyOnWriteArrayList<>();
+
   /** This and the counters below cover the whole run. */
   public final LongAdder accepted = new LongAdder();
 
@@ -36,16 +42,17 @@ public final class Meters {
   public final LongAdder exportsAnswered = new LongAdder();
   public final LongAdder partialsSeen = new LongAdder();
   public final LongAdder purgesSeen = new LongAdder();
+  public final LongAdder readBacks = new LongAdder();
 
-  /** The writes to some nodes that were due from one time until the window is closed. */
+  /** The writes to some shards that were due from one time until the window is closed. */
   public static final class Window {
     public final Latencies writes = new Latencies();
-    private final IntPredicate nodes;
+    private final Predicate<Shard> shards;
     private final long fromUs;
     private volatile long toUs = Long.MAX_VALUE;
 
-    public Window(IntPredicate nodes, long fromUs) {
-      this.nodes = nodes;
+    public Window(Predicate<Shard> shards, long fromUs) {
+      this.shards = shards;
       this.fromUs = fromUs;
     }
 
@@ -53,12 +60,47 @@ public final class Meters {
       toUs = atUs;
     }
 
-    public boolean covers(int node, long dueUs) {
-      return fromUs <= dueUs && dueUs <= toUs && nodes.test(node);
+    public boolean covers(Shard shard, long dueUs) {
+      return fromUs <= dueUs && dueUs <= toUs && shards.test(shard);
     }
   }
 
-  public Meters(int stores) {
+  /** The longest wait of the unexcused writes that were due from one time until another. */
+  public static final class Stall {
+    private final LongAccumulator longestUs = new LongAccumulator(Math::max, 0);
+    private final long fromUs;
+    private volatile long toUs = Long.MAX_VALUE;
+
+    public Stall(long fromUs) {
+      this.fromUs = fromUs;
+    }
+
+    public void endAt(long atUs) {
+      toUs = atUs;
+    }
+
+    public long longestUs() {
+      return longestUs.get();
+    }
+  }
+
+  /** Takes the wait of an unexcused write, be it a client's or a worker's. */
+  public void waited(long dueUs, long waitUs) {
+    bystanderStallUs.accumulate(waitUs);
+    for (Stall stall : stalls) {
+      if (stall.fromUs <= dueUs && dueUs <= stall.toUs) {
+        stall.longestUs.accumulate(waitUs);
+      }
+    }
+  }
+
+  public Meters(int stores, Workload workload) {
+    bursts =
+        workload.burstsInTime().stream()
+            .map(burst -> new BurstMeter(burst, workload.durationS()))
+            .toList();
+    boolean steady = bursts.isEmpty() && workload.faultsInTime().isEmpty();
+    settling = new Settling(steady ? 0 : workload.durationS());
     writesByStore = Stream.generate(Latencies::new).limit(stores).toList();
     confirmsByStore = Stream.generate(Latencies::new).limit(stores).toList();
   }

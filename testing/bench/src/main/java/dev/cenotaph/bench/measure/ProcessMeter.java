@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Samples the nodes' processes. What one used just before it was killed goes uncounted. */
 public final class ProcessMeter {
@@ -17,6 +18,7 @@ public final class ProcessMeter {
 
   private final List<LocalNode> nodes;
   private final Map<Long, Duration> cpuByPid = new HashMap<>();
+  private final Map<Long, Long> writtenByPid = new HashMap<>();
   private final Map<String, Long> peakRssMb = new LinkedHashMap<>();
 
   public ProcessMeter(List<LocalNode> nodes) {
@@ -36,6 +38,12 @@ public final class ProcessMeter {
     return cpuByPid.values().stream().reduce(Duration.ZERO, Duration::plus);
   }
 
+  /** The bytes that the same processes have sent to disks so far, as the kernel counts them. */
+  public synchronized long bytesWritten() {
+    sample();
+    return writtenByPid.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   public synchronized Map<String, Long> peakRssMb() {
     sample();
     return new LinkedHashMap<>(peakRssMb);
@@ -51,15 +59,19 @@ public final class ProcessMeter {
     ProcessHandle.of(pid)
         .flatMap(process -> process.info().totalCpuDuration())
         .ifPresent(cpu -> cpuByPid.put(pid, cpu));
+    figure(pid, "status", "VmHWM:").ifPresent(kib -> peakRssMb.merge(node, kib >> 10, Math::max));
+    figure(pid, "io", "write_bytes:").ifPresent(bytes -> writtenByPid.merge(pid, bytes, Math::max));
+  }
+
+  /** Empty if the process has ended, which leaves the previous sample in place. */
+  private static OptionalLong figure(long pid, String file, String label) {
     try {
-      for (String line : Files.readAllLines(Path.of("/proc/" + pid + "/status"))) {
-        if (line.startsWith("VmHWM:")) {
-          long kib = Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line));
-          peakRssMb.merge(node, kib >> 10, Math::max);
-        }
-      }
+      return Files.readAllLines(Path.of("/proc/" + pid, file)).stream()
+          .filter(line -> line.startsWith(label))
+          .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)))
+          .findFirst();
     } catch (IOException ended) {
-      // Keep the previous sample.
+      return OptionalLong.empty();
     }
   }
 }

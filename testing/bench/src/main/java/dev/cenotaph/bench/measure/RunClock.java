@@ -38,6 +38,11 @@ public final class RunClock {
     return fromUs + (long) (seconds * US_PER_S);
   }
 
+  /** How long after the end of warm-up a time is. */
+  public long elapsedUs(long timeUs) {
+    return timeUs - fromUs;
+  }
+
   public boolean measured(long timeUs) {
     return fromUs <= timeUs && timeUs < toUs;
   }

@@ -24,7 +24,15 @@ public record Fault(double atS, @JsonProperty("do") Action action, String target
     @JsonProperty("old_disk")
     OLD_DISK,
     @JsonProperty("empty_disk")
-    EMPTY_DISK;
+    EMPTY_DISK,
+    @JsonProperty("destroy")
+    DESTROY,
+    @JsonProperty("restart")
+    RESTART,
+    @JsonProperty("split")
+    SPLIT,
+    @JsonProperty("drain")
+    DRAIN;
 
     public String label() {
       return name().toLowerCase(Locale.ROOT);
@@ -33,6 +41,10 @@ public record Fault(double atS, @JsonProperty("do") Action action, String target
 
   public Fault {
     checkArgument(action != null && target != null, "a fault needs \"do\" and \"target\"");
+    checkArgument(
+        action != Action.SPLIT && action != Action.DRAIN,
+        "the fault %s is not supported, because shards cannot be split or moved",
+        action.label());
     checkArgument(atS >= 0 && forS >= 0, "at_s and for_s cannot be negative");
     checkArgument(
         forS == 0 || (action != Action.BACKUP && action != Action.COPY_DISK),

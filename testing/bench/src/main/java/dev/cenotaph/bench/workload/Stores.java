@@ -7,19 +7,22 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A cluster's stores and nodes by number: their positions in the cluster's own lists. */
+/** A cluster's stores, shards and nodes by number: their positions in the cluster's own lists. */
 public final class Stores {
   private final ClusterMap cluster;
   private final List<String> names;
   private final Map<String, Integer> nodeNumbers;
   private final int[] primaries;
-  private final int[][] copies;
-  private final int[][] nodes;
+  private final int[][] withReplicas;
+  private final List<Shard> shards = new ArrayList<>();
+  private final Shard[][] shardsByStore;
 
   public Stores(ClusterMap cluster) {
     this.cluster = cluster;
@@ -32,12 +35,19 @@ public final class Stores {
         cluster.stores().stream()
             .mapToInt(store -> number(store.primary() == null ? store.name() : store.primary()))
             .toArray();
-    copies =
+    withReplicas =
         all().mapToObj(s -> all().filter(c -> primaries[c] == s).toArray()).toArray(int[][]::new);
-    nodes =
-        names.stream()
-            .map(s -> cluster.nodesOf(s).stream().mapToInt(n -> nodeNumber(n.name())).toArray())
-            .toArray(int[][]::new);
+    shardsByStore = new Shard[names.size()][];
+    for (int store = 0; store < names.size(); store++) {
+      StoreSpec spec = cluster.stores().get(store);
+      shardsByStore[store] = new Shard[spec.shards()];
+      for (int index = 0; index < spec.shards(); index++) {
+        List<Integer> nodes =
+            spec.nodesOf(index).stream().map(spec::nodeName).map(this::nodeNumber).toList();
+        shardsByStore[store][index] = new Shard(shards.size(), store, index, nodes);
+        shards.add(shardsByStore[store][index]);
+      }
+    }
   }
 
   public ClusterMap cluster() {
@@ -77,18 +87,45 @@ public final class Stores {
   }
 
   /** A primary and its replicas. The caller must not change the array. */
-  public int[] copies(int primary) {
-    return copies[primary];
+  public int[] withReplicas(int primary) {
+    return withReplicas[primary];
   }
 
-  /** A store's nodes in shard order. The caller must not change the array. */
-  public int[] nodes(int store) {
-    return nodes[store];
+  /** Whether the store's shards have several copies each. */
+  public boolean replicated(int store) {
+    return shardsByStore[store][0].replicated();
   }
 
-  /** The node of a store that holds a subject. */
-  public int owner(int store, String subject) {
-    return nodes[store][new ShardMap(nodes[store].length).shardOf(subject)];
+  /** Every shard, by number. */
+  public List<Shard> shards() {
+    return Collections.unmodifiableList(shards);
+  }
+
+  public List<Shard> shards(int store) {
+    return List.of(shardsByStore[store]);
+  }
+
+  /** The shards of which a node holds a copy. */
+  public List<Shard> shardsOn(int node) {
+    int store = storeOf(node);
+    return store < 0
+        ? List.of()
+        : shards(store).stream().filter(shard -> shard.nodes().contains(node)).toList();
+  }
+
+  /** The shard of a store that holds a subject. */
+  public Shard owner(int store, String subject) {
+    Shard[] all = shardsByStore[store];
+    return all[new ShardMap(all.length).shardOf(subject)];
+  }
+
+  /** The shard that this one replicates, or itself. */
+  public Shard source(Shard shard) {
+    return shardsByStore[primaries[shard.store()]][shard.index()];
+  }
+
+  public String name(Shard shard) {
+    return "shard " + shard.index() + " of " + name(shard.store());
   }
 
   public int nodeNumber(String node) {

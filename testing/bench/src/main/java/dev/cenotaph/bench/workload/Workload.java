@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,8 @@ public record Workload(
     checkArgument(warmupS >= 0, "warmup_s cannot be negative");
     checkArgument(durationS > 0, "duration_s must be above 0");
     checkArgument(subjects != null && writes != null, "a workload needs subjects and writes");
-    topology = requireNonNullElse(topology, new Topology(3, Map.of()));
+    topology =
+        requireNonNullElse(topology, new Topology(3, Map.of(), 1, Topology.DEFAULT_MACHINES));
     preload = requireNonNullElse(preload, new Preload(0, 0, List.of()));
     reads = requireNonNullElse(reads, new Reads(0, 0));
     erasures = requireNonNullElse(erasures, new Erasures(0, 0, 0, List.of(), 0));
@@ -50,6 +52,12 @@ public record Workload(
     tree.put("seed", requireNonNullElse(newSeed, seed));
     tree.put("duration_s", requireNonNullElse(newDurationS, durationS));
     tree.withObjectProperty("writes").put("per_s", requireNonNullElse(writesPerS, writes.perS()));
+    return Json.parse(tree.toString().getBytes(UTF_8), Workload.class);
+  }
+
+  public Workload withCopies(int copies) {
+    ObjectNode tree = Json.MAPPER.valueToTree(this);
+    tree.withObjectProperty("topology").put("copies", copies);
     return Json.parse(tree.toString().getBytes(UTF_8), Workload.class);
   }
 
@@ -100,12 +108,32 @@ public record Workload(
     return faults.stream().filter(fault -> fault.atS() < durationS).toList();
   }
 
-  /** How many nodes the cluster has. */
-  public record Topology(Integer authorityNodes, Map<String, Integer> shards) {
+  /** The bursts of writes that begin before the run ends. */
+  public List<WriteBurst> burstsInTime() {
+    return writes.bursts.stream().filter(burst -> burst.atS < durationS).toList();
+  }
+
+  /**
+   * How many nodes the cluster has.
+   *
+   * @param machines how many groups the nodes are dealt into, for faults that strike a whole group
+   */
+  public record Topology(
+      Integer authorityNodes, Map<String, Integer> shards, Integer copies, Integer machines) {
+    private static final int DEFAULT_MACHINES = 5;
+    private static final int MOST_MACHINES = 10_000;
+
     public Topology {
       authorityNodes = requireNonNullElse(authorityNodes, 3);
       checkArgument(authorityNodes == 3 || authorityNodes == 5, "authority_nodes must be 3 or 5");
       shards = requireNonNullElse(shards, Map.of());
+      copies = requireNonNullElse(copies, 1);
+      checkArgument(copies == 1 || copies == StoreSpec.REPLICATED, "copies must be 1 or 3");
+      machines = requireNonNullElse(machines, DEFAULT_MACHINES);
+      checkArgument(
+          machines >= authorityNodes && machines <= MOST_MACHINES,
+          "machines must be from authority_nodes to %s, since no two of those share one",
+          MOST_MACHINES);
     }
   }
 

@@ -8,12 +8,10 @@ import static dev.cenotaph.bench.history.Event.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Maps;
-import dev.cenotaph.bench.Fixtures;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.Event.Audited;
 import dev.cenotaph.bench.history.Event.Certified;
-import dev.cenotaph.bench.history.Event.Complete;
 import dev.cenotaph.bench.history.Event.Confirmed;
 import dev.cenotaph.bench.history.Event.Count;
 import dev.cenotaph.bench.history.Event.Erase;
@@ -21,7 +19,6 @@ import dev.cenotaph.bench.history.Event.ErasedBefore;
 import dev.cenotaph.bench.history.Event.Intents;
 import dev.cenotaph.bench.history.Event.JobDone;
 import dev.cenotaph.bench.history.Event.Listed;
-import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Row;
@@ -33,38 +30,19 @@ import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.history.Manifest;
 import dev.cenotaph.bench.history.Manifest.Outage;
-import dev.cenotaph.bench.history.Recorder;
 import dev.cenotaph.bench.workload.Names;
-import dev.cenotaph.bench.workload.Slice;
-import dev.cenotaph.bench.workload.Stores;
-import dev.cenotaph.bench.workload.Values;
-import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Each bad history has a good one beside it, as like it as possible. All go through the disk. */
-class CheckerTest {
-  private static final Workload WORKLOAD = Fixtures.workload("");
-  private static final Stores STORES = new Stores(Fixtures.cluster());
-  private static final Values VALUES = new Values(WORKLOAD.writes());
-  private static final int ANN = 7;
-  private static final int SEARCH = STORES.number("search");
-  private static final int QUEUE = STORES.number("queue-payments");
-  private static final int LOG = STORES.number("warehouse");
-  private static final int LOG_REPLICA = STORES.number("warehouse-replica");
-  private static final Erase ERASE = new Erase(ANN, 2, 1, 100, 200);
-  private static final Intents INTENT = new Intents(ANN, 1);
-  private static final Complete COMPLETE = new Complete(ANN, 2, 300);
-
-  @TempDir Path temp;
-  private final List<Outage> outages = new ArrayList<>();
+/** The rules that hold with any number of copies, on a cluster with one. */
+class CheckerTest extends TinyHistories {
+  CheckerTest() {
+    super(STORES.cluster());
+  }
 
   @Test
   void aWriteSentAfterTheAcknowledgementMustBeRefused() throws IOException {
@@ -75,7 +53,7 @@ class CheckerTest {
         Violation.STALE_WRITE_ACCEPTED,
         ERASE,
         INTENT,
-        new Write(ANN, SEARCH, 2, 1, 1, 201, 202, ACCEPTED));
+        new Write(ANN, SEARCH, 2, 1, 1, 201, 202, ACCEPTED, Event.NONE));
   }
 
   @Test
@@ -106,9 +84,8 @@ class CheckerTest {
   @Test
   void completionWaitsForAnOwnerThatIsDown() throws IOException {
     int ledger = STORES.number("ledger");
-    int owner =
-        STORES.owner(ledger, new Names(WORKLOAD.subjects().ids(), Slice.WHOLE, 0).subject(ANN));
-    int other = STORES.nodes(ledger)[1 - STORES.node(owner).shard()];
+    int owner = STORES.owner(ledger, ANNS_ID).nodes().get(0);
+    int other = STORES.nodeNumber("ledger-" + (1 - STORES.node(owner).shard()));
     outages.add(new Outage(STORES.node(other).name(), 50, 400));
     outages.add(new Outage("authority-0", 50, 400));
     outages.add(new Outage(STORES.node(owner).name(), 150, 400));
@@ -120,21 +97,21 @@ class CheckerTest {
 
   @Test
   void theRawCountIsZeroOnceComplete() throws IOException {
-    passes(ERASE, INTENT, COMPLETE, new Count(ANN, LOG_REPLICA, 1, 299, 310, false));
+    passes(ERASE, INTENT, COMPLETE, new Count(ANN, LOG_REPLICA, Event.NONE, 1, 299, 310, false));
     breaks(
         Violation.ROWS_AFTER_COMPLETE,
         ERASE,
         INTENT,
         COMPLETE,
-        new Count(ANN, LOG_REPLICA, 1, 301, 310, false));
+        new Count(ANN, LOG_REPLICA, Event.NONE, 1, 301, 310, false));
   }
 
   @Test
   void aPartialErasureNamesEachStoreThatIsDownOrHasRows() throws IOException {
     Confirmed confirmed = new Confirmed(ANN, SEARCH, 2, 300);
-    passes(ERASE, INTENT, confirmed, new Count(ANN, SEARCH, 1, 299, 310, false));
-    passes(ERASE, INTENT, confirmed, new Count(ANN, LOG, 1, 301, 310, false));
-    Count late = new Count(ANN, SEARCH, 1, 301, 310, false);
+    passes(ERASE, INTENT, confirmed, new Count(ANN, SEARCH, Event.NONE, 1, 299, 310, false));
+    passes(ERASE, INTENT, confirmed, new Count(ANN, LOG, Event.NONE, 1, 301, 310, false));
+    Count late = new Count(ANN, SEARCH, Event.NONE, 1, 301, 310, false);
     breaks(Violation.ROWS_AFTER_COMPLETE, ERASE, INTENT, confirmed, late);
     outages.add(new Outage("warehouse-0", 50, 400));
     outages.add(new Outage("search-0", 150, 400));
@@ -146,7 +123,7 @@ class CheckerTest {
   @Test
   void aPrimaryReadsBackWhatItHasAcknowledged() throws IOException {
     Write write = write(SEARCH, 1, 10, ACCEPTED);
-    Write again = new Write(ANN, SEARCH, 1, 2, 1, 15, 18, ACCEPTED);
+    Write again = new Write(ANN, SEARCH, 1, 2, 1, 15, 18, ACCEPTED, Event.NONE);
     passes(write, again, row(SEARCH, write), new Listed(ANN, SEARCH, 1, 21, 30));
     passes(write, row(SEARCH, write), new Listed(ANN, SEARCH, 0, 19, 30));
     breaks(Violation.STALE_READ, write, row(SEARCH, write), new Listed(ANN, SEARCH, 0, 21, 30));
@@ -176,11 +153,17 @@ class CheckerTest {
 
   @Test
   void aReopenedSubjectHasOnlyItsNewRows() throws IOException {
-    Write again = new Write(ANN, SEARCH, 3, 1, 1, 400, 410, ACCEPTED);
+    Write again = new Write(ANN, SEARCH, 3, 1, 1, 400, 410, ACCEPTED, Event.NONE);
     Row row = row(SEARCH, again);
     for (boolean last : List.of(false, true)) {
-      passes(ERASE, INTENT, COMPLETE, again, row, new Count(ANN, SEARCH, 1, 500, 510, last));
-      Count tooMany = new Count(ANN, SEARCH, 2, 500, 510, last);
+      passes(
+          ERASE,
+          INTENT,
+          COMPLETE,
+          again,
+          row,
+          new Count(ANN, SEARCH, Event.NONE, 1, 500, 510, last));
+      Count tooMany = new Count(ANN, SEARCH, Event.NONE, 2, 500, 510, last);
       breaks(Violation.ROWS_AFTER_COMPLETE, ERASE, INTENT, COMPLETE, again, row, tooMany);
     }
     breaks(Violation.ACKNOWLEDGED_WRITE_LOST, ERASE, INTENT, COMPLETE, again);
@@ -232,9 +215,10 @@ class CheckerTest {
   @Test
   void anOverwriteIsNotUndone() throws IOException {
     Write first = write(SEARCH, 1, 10, ACCEPTED);
-    Write later = new Write(ANN, SEARCH, 1, 2, 1, 30, 40, ACCEPTED);
+    Write later = new Write(ANN, SEARCH, 1, 2, 1, 30, 40, ACCEPTED, Event.NONE);
     passes(first, later, row(SEARCH, later));
-    passes(first, new Write(ANN, SEARCH, 1, 2, 1, 15, 40, ACCEPTED), row(SEARCH, first));
+    passes(
+        first, new Write(ANN, SEARCH, 1, 2, 1, 15, 40, ACCEPTED, Event.NONE), row(SEARCH, first));
     passes(write(SEARCH, 1, 10, UNKNOWN), later, row(SEARCH, first));
     breaks(Violation.ACKNOWLEDGED_WRITE_LOST, first, later, row(SEARCH, first));
   }
@@ -261,7 +245,7 @@ class CheckerTest {
     Write retry = write(QUEUE, 1, 30, ACCEPTED);
     passes(write(QUEUE, 1, 10, UNKNOWN), retry, row(QUEUE, retry), row(QUEUE, retry));
     breaks(
-        Violation.ROW_CHANGED,
+        Violation.WRITE_STORED_TWICE,
         write(QUEUE, 1, 10, REFUSED),
         retry,
         row(QUEUE, retry),
@@ -315,39 +299,31 @@ class CheckerTest {
   }
 
   @Test
+  void aHistoryOfTheFirstFormatIsStillJudged() throws IOException {
+    ObjectNode manifest =
+        Json.MAPPER.valueToTree(new Manifest(1, 0, WORKLOAD, STORES.cluster(), outages, List.of()));
+    manifest.remove("disturbances");
+    manifest
+        .withObjectProperty("workload")
+        .withObjectProperty("topology")
+        .remove(List.of("copies", "machines"));
+    Files.writeString(temp.resolve("manifest.json"), manifest.toString());
+    byte store = (byte) SEARCH;
+    Files.write(
+        temp.resolve("0.events"),
+        new byte[] {'B', ANN, 'W', ANN, store, 1, 1, 0, 10, 10, 0, 'N', ANN, store, 1, 30, 40, 0});
+    assertThat(Checker.check(new History(temp)).counts())
+        .containsEntry("stale_write_accepted", 1)
+        .containsEntry("rows_after_complete", 1);
+  }
+
+  @Test
   void anUnfinishedHistoryIsNotJudged() {
     assertThatThrownBy(() -> Checker.check(new History(temp)))
         .hasMessageContaining("manifest.json");
   }
 
-  private static Write write(int store, long id, long sentUs, Outcome outcome) {
-    return new Write(ANN, store, 1, id, id, sentUs, sentUs + 10, outcome);
-  }
-
-  private static Row row(int store, Write write) {
-    int digest = VALUES.digestOf(write.id(), STORES.kind(store));
-    return new Row(ANN, store, write.generation(), write.key(), digest);
-  }
-
   private static Refusal refusal(long sequence, Reason reason) {
-    return new Refusal(STORES.nodes(SEARCH)[0], -5, sequence, reason, 2, 1);
-  }
-
-  private void passes(Event... events) throws IOException {
-    assertThat(violations(events)).isEmpty();
-  }
-
-  private void breaks(Violation expected, Event... events) throws IOException {
-    assertThat(violations(events)).containsOnlyKeys(expected.label());
-  }
-
-  private Map<String, Integer> violations(Event... events) throws IOException {
-    History history = new History(Files.createTempDirectory(temp, "history"));
-    Recorder recorder = new Recorder(history, events.length);
-    List.of(events).forEach(recorder::add);
-    recorder.finish(new Manifest(Manifest.FORMAT, 0, WORKLOAD, STORES.cluster(), outages));
-    Findings findings = Checker.check(history);
-    assertThat(findings.events()).isEqualTo(events.length);
-    return Maps.filterValues(findings.counts(), count -> count > 0);
+    return new Refusal(STORES.nodeNumber("search-0"), -5, sequence, reason, 2, 1);
   }
 }

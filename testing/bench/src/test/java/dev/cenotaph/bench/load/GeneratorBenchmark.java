@@ -27,7 +27,7 @@ public final class GeneratorBenchmark {
       Writer writer =
           new Writer(run, (client, store, write, to) -> to.accept(new Outcome.Accepted()));
       run.clock.startTraffic(workload.warmupS(), seconds);
-      WriteTraffic.start(run, writer);
+      WriteTraffic.start(run, writer, (draft, shard) -> {});
       run.clock.sleepUntil(run.clock.atUs(0));
       Duration before = cpu();
       run.clock.sleepUntil(run.clock.atUs(seconds));

@@ -3,6 +3,7 @@ package dev.cenotaph.bench.load;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.bench.Fixtures;
@@ -48,6 +49,11 @@ class WriteTrafficTest {
         .filteredOn(w -> w.key() != w.id())
         .hasSizeBetween(210, 330)
         .allMatch(w -> w.store() == ledger);
+    assertThat(
+            writes.stream()
+                .collect(groupingBy(Event.Write::key, mapping(Event.Write::stream, toSet())))
+                .values())
+        .allMatch(streams -> streams.size() == 1 && !streams.contains(Event.NONE));
   }
 
   @Test
@@ -68,9 +74,8 @@ class WriteTrafficTest {
 
   @Test
   void aFailureIsExcusedOnlyOnANodeUnderAFault() throws Exception {
-    for (int node : run.stores.nodes(run.stores.number("ledger"))) {
-      run.health.begin(node);
-    }
+    run.health.begin(run.stores.nodeNumber("ledger-0"));
+    run.health.begin(run.stores.nodeNumber("ledger-1"));
     List<Event.Write> writes =
         send((client, store, write, to) -> to.accept(new Outcome.Invalid("no")));
     int warehouse = run.stores.number("warehouse");
@@ -83,7 +88,7 @@ class WriteTrafficTest {
   private List<Event.Write> send(Writer.Sink sink) throws Exception {
     Writer writer = new Writer(run, sink);
     run.clock.startTraffic(0, run.workload.durationS());
-    run.tasks.await(WriteTraffic.start(run, writer));
+    run.tasks.await(WriteTraffic.start(run, writer, (draft, shard) -> {}));
     writer.drain();
     run.history.stop();
     List<Event.Write> writes = new ArrayList<>();

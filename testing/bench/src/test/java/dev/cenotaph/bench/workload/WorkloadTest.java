@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.cenotaph.bench.Fixtures;
-import dev.cenotaph.bench.faults.Targets;
 import dev.cenotaph.bench.workload.Plan.Target;
 import dev.cenotaph.bench.workload.Workload.IdShape;
 import dev.cenotaph.bench.workload.Workload.WriteBurst;
@@ -32,6 +31,7 @@ class WorkloadTest {
           .allSatisfy(
               workload -> {
                 assertThat(workload.with(null, null, null)).isEqualTo(workload);
+                assertThat(workload.withCopies(3).topology().copies()).isEqualTo(3);
                 Workload changed = workload.with(77L, 3.0, 12.0);
                 assertThat(changed.seed()).isEqualTo(77);
                 assertThat(changed.durationS()).isEqualTo(3);
@@ -48,15 +48,11 @@ class WorkloadTest {
         .hasMessageContaining("erased_share must be 0 to 1");
     assertThatThrownBy(() -> Fixtures.workload("").with(null, -1.0, null))
         .hasMessageContaining("duration_s");
+    assertThatThrownBy(() -> Fixtures.workload("").withCopies(2)).hasMessageContaining("1 or 3");
+    assertThatThrownBy(() -> Fixtures.workload(", \"topology\": {\"machines\": 2}"))
+        .hasMessageContaining("machines");
     assertThatThrownBy(() -> Plan.draw(Fixtures.workload(", \"erasures\": {\"per_min\": 60000}")))
         .hasMessageContaining("subjects.count");
-  }
-
-  @Test
-  void aFaultThatCannotBeCarriedOutIsRejected() {
-    assertThatThrownBy(() -> checkFault("kill", "ledger-9")).hasMessageContaining("ledger-9");
-    assertThatThrownBy(() -> checkFault("backup", "authority")).hasMessageContaining("stores");
-    assertThatThrownBy(() -> checkFault("old_disk", "ledger")).hasMessageContaining("copy_disk");
   }
 
   @Test
@@ -137,11 +133,5 @@ class WorkloadTest {
       }
       assertThat(2L * packed.size()).isGreaterThan(bytes);
     }
-  }
-
-  private static void checkFault(String action, String target) {
-    String faults =
-        ", \"faults\": [{\"do\": \"%s\", \"target\": \"%s\"}]".formatted(action, target);
-    new Targets(Fixtures.cluster()).check(Fixtures.workload(faults).faults());
   }
 }

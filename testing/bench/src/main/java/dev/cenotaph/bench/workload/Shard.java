@@ -1,0 +1,21 @@
+package dev.cenotaph.bench.workload;
+
+import java.util.List;
+
+/**
+ * One shard of one store.
+ *
+ * @param number its position among all the cluster's shards
+ * @param index its position in its store
+ * @param nodes those that hold a copy of it
+ */
+public record Shard(int number, int store, int index, List<Integer> nodes) {
+  public boolean replicated() {
+    return nodes.size() > 1;
+  }
+
+  /** How many copies it needs to serve: its only one, or two of three. */
+  public int quorum() {
+    return nodes.size() / 2 + 1;
+  }
+}
