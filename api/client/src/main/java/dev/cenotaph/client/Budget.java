@@ -1,6 +1,8 @@
 package dev.cenotaph.client;
 
-/** Bounds the writes and bytes in flight to one node. The last write in may overshoot the bytes. */
+/**
+ * Bounds the writes and bytes in flight to one shard. The last write in may overshoot the bytes.
+ */
 final class Budget {
   private final ClientOptions limits;
   private int writes;

@@ -5,10 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 
 /**
- * A client's limits. Those on writes apply to each node apart, so one dead node holds up no other.
+ * A client's limits. Those on writes apply to each shard apart, so a shard that is down holds up no
+ * other.
  *
- * @param deadline how long a request waits for its answer, and a write for a connection. Keep it
- *     above the 10 s that a node waits for the authority
+ * @param deadline how long a request waits for its answer, and a write for a connection, through
+ *     any takeover. Keep it above the 10 s that a node waits for the authority
  * @param linger the longest that a write waits for the reply to the batch ahead of it before it
  *     leaves anyway. It grows, up to eightfold, once more than three batches are unanswered
  */

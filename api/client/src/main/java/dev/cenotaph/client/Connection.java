@@ -2,6 +2,7 @@ package dev.cenotaph.client;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -32,21 +33,26 @@ final class Connection implements AutoCloseable {
   /** The pause between attempts to reach a node that is down. */
   static final Duration RECONNECT_GAP = Duration.ofMillis(40);
 
-  private static final int MAX_CALLS = 16_384;
+  static final int MAX_CALLS = 16_384;
 
-  private final String node;
+  private final NodeSpec node;
   private final ManagedChannel channel;
   private final Supplier<ScheduledExecutorService> thread;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
-  Connection(String node, ManagedChannel channel) {
+  Connection(NodeSpec node, ManagedChannel channel) {
     this.node = node;
     this.channel = channel;
     thread = Suppliers.memoize(() -> NetworkThread.of(channel));
   }
 
   String node() {
-    return node;
+    return node.name();
+  }
+
+  /** The node's gRPC address, by which other nodes name it in their hints. */
+  String address() {
+    return node.rpc();
   }
 
   ManagedChannel channel() {
@@ -86,12 +92,14 @@ final class Connection implements AutoCloseable {
     return collect(method, request, timeout).thenApply(Iterables::getOnlyElement);
   }
 
-  /** All the replies to one request. Fails with a {@link StatusRuntimeException}. */
+  /**
+   * All the replies to one request. Fails with a {@link StatusRuntimeException}. Cancelling the
+   * result cancels the call.
+   */
   <Q, R> CompletableFuture<List<R>> collect(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     if (!calls.tryAcquire()) {
-      return CompletableFuture.failedFuture(
-          failure(Status.RESOURCE_EXHAUSTED.withDescription(MAX_CALLS + " calls are in flight")));
+      return CompletableFuture.failedFuture(tooManyCalls());
     }
     Replies<R> replies = new Replies<>();
     Runnable start =
@@ -102,6 +110,12 @@ final class Connection implements AutoCloseable {
           call.request(Integer.MAX_VALUE);
           call.sendMessage(request);
           call.halfClose();
+          replies.all.whenComplete(
+              (all, failure) -> {
+                if (replies.all.isCancelled()) {
+                  call.cancel("The answer is no longer wanted", null);
+                }
+              });
         };
     if (redial()) {
       after(RECONNECT_GAP, start);
@@ -139,9 +153,14 @@ final class Connection implements AutoCloseable {
     channel.shutdownNow();
   }
 
-  private StatusRuntimeException failure(Status status) {
+  StatusRuntimeException tooManyCalls() {
+    return failure(Status.RESOURCE_EXHAUSTED.withDescription(MAX_CALLS + " calls are in flight"));
+  }
+
+  /** The status with this node's name before its description. */
+  StatusRuntimeException failure(Status status) {
     String cause = Objects.toString(status.getDescription(), "no cause given");
-    return status.withDescription(node + ": " + cause).asRuntimeException();
+    return status.withDescription(node() + ": " + cause).asRuntimeException();
   }
 
   interface Sink<R> {

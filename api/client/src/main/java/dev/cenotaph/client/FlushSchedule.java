@@ -31,14 +31,19 @@ final class FlushSchedule {
   private static final double SLOW_ABOVE_LINGERS = 0.7;
 
   private final long lingerNanos;
-  private final long phaseNanos;
+  private volatile long phaseNanos;
   private long answerNanos;
   private volatile boolean quick;
 
   FlushSchedule(String node, Duration linger) {
     lingerNanos = linger.toNanos();
-    phaseNanos = lingerNanos / LANES * Math.floorMod(node.hashCode() * LANE_STRIDE, LANES);
     answerNanos = lingerNanos;
+    follow(node);
+  }
+
+  /** Takes on the times of the node that the stream now goes to. */
+  void follow(String node) {
+    phaseNanos = lingerNanos / LANES * Math.floorMod(node.hashCode() * LANE_STRIDE, LANES);
   }
 
   /** Records how long the node took to accept a batch. */

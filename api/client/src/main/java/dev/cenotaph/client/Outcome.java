@@ -1,6 +1,10 @@
 package dev.cenotaph.client;
 
-/** How a write ended. Only after {@link Accepted} or {@link Unknown} can it be in the store. */
+/**
+ * How a write ended. Only after {@link Accepted} or {@link Unknown} can it be read from the store.
+ * If the client had to send a write again, and an erasure has refused it since, that erasure
+ * removes whatever the earlier sending stored.
+ */
 public sealed interface Outcome {
   /** Whether the write left nothing behind and may succeed if sent again, unchanged. */
   default boolean retryable() {
@@ -27,12 +31,12 @@ public sealed interface Outcome {
   /** The client or the node had no room. Retry. */
   record Overloaded(String detail) implements Outcome {}
 
-  /** The write was never sent. Retry. */
+  /** No primary received the write. Retry. */
   record Unreachable(String detail) implements Outcome {}
 
   /**
-   * The write was sent and not answered, so it may be stored, now or later. Sending it again is
-   * safe from erasure, but may add a second record to a log or a queue.
+   * The write was sent and not confirmed by its deadline, so it may be stored, now or later.
+   * Sending it again is safe from erasure, but may add a second record to a log or a queue.
    */
   record Unknown(String detail) implements Outcome {}
 

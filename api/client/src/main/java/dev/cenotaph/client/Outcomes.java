@@ -19,10 +19,13 @@ final class Outcomes {
       return refused(node, rejection.getRefused());
     }
     TurnedAway away = rejection.getTurnedAway();
-    String detail = node + ": " + away.getCause() + ": " + away.getDetail();
-    return away.getCause() == TurnedAway.Cause.OVERLOADED
-        ? new Outcome.Overloaded(detail)
-        : new Outcome.Invalid(detail);
+    String detail = describe(node, rejection);
+    return switch (away.getCause()) {
+      case OVERLOADED -> new Outcome.Overloaded(detail);
+      case NOT_PRIMARY -> new Outcome.Unreachable(detail);
+      case OUTCOME_UNKNOWN -> new Outcome.Unknown(detail);
+      default -> new Outcome.Invalid(detail);
+    };
   }
 
   /**
@@ -34,6 +37,13 @@ final class Outcomes {
       case UNAUTHENTICATED, PERMISSION_DENIED, UNIMPLEMENTED -> true;
       default -> false;
     };
+  }
+
+  static String describe(String node, Rejection rejection) {
+    TurnedAway away = rejection.getTurnedAway();
+    return rejection.hasRefused()
+        ? node + ": " + rejection.getRefused().getRefusal().getReason()
+        : node + ": " + away.getCause() + ": " + away.getDetail();
   }
 
   static String describe(String node, Status status) {

@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A write that has room in its node's budget and no outcome yet. */
-final class PendingWrite {
+/** A write that has room in its shard's budget and no outcome yet. */
+final class PendingWrite extends Sendings {
   private static final Logger LOG = LoggerFactory.getLogger(PendingWrite.class);
 
   final Write write;

@@ -1,29 +1,103 @@
 package dev.cenotaph.client;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The writes sent on one stream and not yet answered, by id. Not thread-safe. */
+/**
+ * The writes that one sender has sent and that have no outcome yet, by id. They outlast a stream,
+ * and are sent again on the next in the same order. Not thread-safe.
+ */
 final class SentWrites {
   private final TreeMap<Long, Batch> byFirstId = new TreeMap<>();
   private long nextId = 1;
   private long newestBatchId;
   private long highestAnsweredId;
 
+  /** Writes from this id on have not been sent on the present stream. */
+  private long resendFromId = 1;
+
+  /** Writes with consecutive ids. */
+  record Run(long firstId, List<PendingWrite> writes) {}
+
   /** Numbers the writes upwards from the id returned. */
   long add(PendingWrite[] writes, long nowNanos) {
     newestBatchId = nextId;
     nextId += writes.length;
+    resendFromId = nextId;
     byFirstId.put(newestBatchId, new Batch(writes, nowNanos));
     return newestBatchId;
   }
 
   boolean isEmpty() {
     return byFirstId.isEmpty();
+  }
+
+  /** No write with a lower id will be sent again. */
+  long settledBelow() {
+    return byFirstId.isEmpty() ? nextId : byFirstId.firstKey();
+  }
+
+  /** The write, if it has no outcome yet. */
+  @Nullable PendingWrite get(long id) {
+    Map.Entry<Long, Batch> entry = byFirstId.floorEntry(id);
+    if (entry == null || id - entry.getKey() >= entry.getValue().writes.length) {
+      return null;
+    }
+    return entry.getValue().writes[(int) (id - entry.getKey())];
+  }
+
+  /** The stream is over, and whatever it has not answered never will be. */
+  void rewind() {
+    forEach(Sendings::unanswered);
+    resendFromId = settledBelow();
+  }
+
+  /** Visits at least the writes that have been sent on the present stream. */
+  void forEach(Consumer<PendingWrite> step) {
+    for (Batch batch : byFirstId.headMap(resendFromId).values()) {
+      for (PendingWrite pending : batch.writes) {
+        if (pending != null) {
+          step.accept(pending);
+        }
+      }
+    }
+  }
+
+  /** Takes the next writes to send again, if any are left. The last may overshoot the bytes. */
+  @Nullable Run nextResend(int maxWrites, int maxBytes) {
+    if (resendFromId == nextId) {
+      return null;
+    }
+    List<PendingWrite> writes = new ArrayList<>();
+    int bytes = 0;
+    while (resendFromId < nextId && writes.size() < maxWrites && bytes < maxBytes) {
+      PendingWrite pending = get(resendFromId);
+      if (pending != null) {
+        writes.add(pending);
+        bytes += pending.bytes;
+        resendFromId++;
+      } else if (writes.isEmpty()) {
+        resendFromId = nextHeldAfter(resendFromId);
+      } else {
+        break;
+      }
+    }
+    return writes.isEmpty() ? null : new Run(resendFromId - writes.size(), writes);
+  }
+
+  /** Passes over whole batches that have ended, of which there may be millions of ids. */
+  private long nextHeldAfter(long id) {
+    Map.Entry<Long, Batch> entry = byFirstId.floorEntry(id);
+    boolean inside = entry != null && id + 1 - entry.getKey() < entry.getValue().writes.length;
+    return inside ? id + 1 : Objects.requireNonNullElse(byFirstId.higherKey(id), nextId);
   }
 
   /** Whether nothing of the newest batch is answered. Stragglers, such as refusals, don't count. */
@@ -47,10 +121,6 @@ final class SentWrites {
     return entry == null ? Long.MAX_VALUE : nowNanos - entry.getValue().sentAtNanos;
   }
 
-  boolean everAnswered() {
-    return highestAnsweredId > 0;
-  }
-
   /** Ends a run of writes, passing over any that have already ended. */
   void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {
     long end = firstId + count;
@@ -68,15 +138,19 @@ final class SentWrites {
     }
   }
 
-  /** Ends every write that was sent no later than the given time. */
-  void expire(long sentByNanos, Outcome outcome, List<PendingWrite> ended) {
+  /** Gives up on every write that was first sent no later than the given time. */
+  void expire(long sentByNanos, Function<PendingWrite, Outcome> how, List<PendingWrite> ended) {
     Iterator<Batch> oldestFirst = byFirstId.values().iterator();
     while (oldestFirst.hasNext()) {
       Batch batch = oldestFirst.next();
       if (batch.sentAtNanos - sentByNanos > 0) {
         return;
       }
-      batch.end(0, Long.MAX_VALUE, outcome, ended);
+      for (PendingWrite pending : batch.writes) {
+        if (pending != null) {
+          ended.add(pending.ending(how.apply(pending)));
+        }
+      }
       oldestFirst.remove();
     }
   }

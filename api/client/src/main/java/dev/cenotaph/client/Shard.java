@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import com.google.common.collect.Iterables;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
@@ -7,37 +8,40 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a client keeps for one store node.
+ * All that a client keeps for one shard.
  *
- * @param agents null unless the node is an external store's and has a standby. Only the agent in
+ * @param agents null unless the shard is an external store's and has a standby. Only the agent in
  *     charge answers, and every call that an agent serves is safe to repeat.
  */
-record Shard(Connection first, @Nullable NodeGroup agents, Budget budget, WriteStream writes) {
-  /** Takes a connection to the node, and one to its standby if it has one. */
-  static Shard open(List<Connection> processes, ClientOptions options) {
-    Connection first = processes.get(0);
-    NodeGroup agents =
-        processes.size() == 1 ? null : new NodeGroup("agent", processes, options.deadline());
+record Shard(Route route, @Nullable NodeGroup agents, Budget budget, WriteStream writes) {
+  static Shard open(Route route, @Nullable NodeGroup agents, ClientOptions options) {
     Budget budget = new Budget(options);
-    return new Shard(first, agents, budget, new WriteStream(first, budget, options));
+    return new Shard(route, agents, budget, new WriteStream(route, budget, options));
   }
 
-  /** Of two agents, the one that answered last. */
-  Connection connection() {
-    return agents == null ? first : agents.answeredLast();
+  /** Of two agents, a route to the one that answered last. */
+  Route readRoute() {
+    return agents == null ? route : new Route(List.of(agents.answeredLast()));
   }
 
   <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request, Duration deadline) {
     return agents == null
-        ? first.unary(method, request, deadline)
+        ? collect(method, request, deadline, Duration.ZERO).thenApply(Iterables::getOnlyElement)
         : agents.call(method, request, Duration.ZERO);
   }
 
-  void close() {
-    writes.close();
-    first.close();
-    if (agents != null) {
-      agents.close();
-    }
+  <Q, R> CompletableFuture<List<R>> collect(
+      MethodDescriptor<Q, R> method, Q request, Duration deadline, Duration wait) {
+    return new PrimaryCall<>(readRoute(), method, request, deadline, wait).start();
+  }
+
+  /** Asks one copy, once. Throws {@link IllegalArgumentException} if the node has none. */
+  <Q, R> CompletableFuture<R> callCopy(
+      String node, MethodDescriptor<Q, R> method, Q request, Duration deadline) {
+    Connection copy =
+        route
+            .copy(node)
+            .orElseThrow(() -> new IllegalArgumentException(node + " has no copy of this shard"));
+    return agents == null ? copy.unary(method, request, deadline) : call(method, request, deadline);
   }
 }

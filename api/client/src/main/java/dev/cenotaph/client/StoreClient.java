@@ -6,7 +6,6 @@ import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
-import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CatchUpReply;
 import dev.cenotaph.protocol.v1.CatchUpRequest;
@@ -34,47 +33,72 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * One store, with each request routed to the shard that owns its subject. Thread-safe.
+ * One store, with each request routed to the primary of the shard that owns its subject.
+ * Thread-safe.
  *
  * <p>Futures and callbacks complete on a network thread, so what is chained on them must not block.
  * A write's future never fails: it gives an {@link Outcome}. A read's fails with a {@link
- * io.grpc.StatusRuntimeException}, UNAVAILABLE if the node is down or cannot verify the read.
+ * io.grpc.StatusRuntimeException}, UNAVAILABLE if the shard is down or cannot verify the read.
+ *
+ * <p>Requests ride through a takeover until their deadline, and a write that is sent again is
+ * stored once. Writes also wait for a shard's only copy to restart, but reads then fail at once.
  */
 public final class StoreClient {
   private static final Outcome NO_ROOM =
-      new Outcome.Overloaded("Too many writes are in flight to this node");
+      new Outcome.Overloaded("Too many writes are in flight to this shard");
 
-  private final StoreSpec spec;
+  private final String name;
+  private final StoreKind kind;
+  private final StoreRoutes routes;
   private final List<Shard> shards;
   private final ShardMap shardMap;
   private final Duration deadline;
   private final Executor uploads;
   private final int maxValueBytes;
 
-  StoreClient(StoreSpec spec, List<Shard> shards, Duration deadline, Executor uploads) {
-    this.spec = spec;
-    this.shards = shards;
+  StoreClient(
+      String name, StoreKind kind, StoreRoutes routes, ClientOptions options, Executor uploads) {
+    this.name = name;
+    this.kind = kind;
+    this.routes = routes;
+    shards =
+        IntStream.range(0, routes.shards())
+            .mapToObj(shard -> Shard.open(routes.route(shard), routes.agents(shard), options))
+            .toList();
     shardMap = new ShardMap(shards.size());
-    this.deadline = deadline;
+    deadline = options.deadline();
     this.uploads = uploads;
-    maxValueBytes = spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
+    maxValueBytes = kind == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
   }
 
   public String name() {
-    return spec.name();
+    return name;
   }
 
   public int shards() {
     return shards.size();
   }
 
+  public int shardOf(String subject) {
+    return shardMap.shardOf(subject);
+  }
+
+  /** The names of the nodes that hold a copy of the shard. */
+  public List<String> copies(int shard) {
+    return shards.get(shard).route().copies().stream().map(Connection::node).toList();
+  }
+
+  /** The name of the node that this client takes to be the shard's primary. */
+  public String primary(int shard) {
+    return shards.get(shard).route().choice().node.node();
+  }
+
   /**
-   * Sends a write, first waiting while its node has too many in flight. Not for use in a callback.
+   * Sends a write, first waiting while its shard has too many in flight. Not for use in a callback.
    * One thread's accepted writes of up to 1 MiB to one subject apply in the order sent.
    */
   public CompletableFuture<Outcome> write(Write write) throws InterruptedException {
@@ -113,24 +137,28 @@ public final class StoreClient {
   }
 
   /**
-   * Streams a value of up to 64 MiB to a blob store, and blocks until the outcome is known.
+   * Streams a value of up to 64 MiB to a blob store, and blocks until the outcome is known. The
+   * value is kept in memory meanwhile, to be sent again after a takeover, unless the JVM's uploads
+   * would then hold over a quarter of its heap.
    *
    * @throws IOException if {@code value} cannot be read, in which case nothing is stored
    */
   public Outcome upload(String subject, long generation, String key, InputStream value)
       throws IOException, InterruptedException {
-    Write name = Write.put(subject, generation, key, ByteString.EMPTY);
-    String flaw = spec.kind() == StoreKind.BLOB ? name.flaw(0) : name() + " is not a blob store";
-    return flaw != null
-        ? new Outcome.Invalid(flaw)
-        : new Upload(owner(subject).connection(), deadline).run(name, value);
+    Write row = Write.put(subject, generation, key, ByteString.EMPTY);
+    String flaw = kind == StoreKind.BLOB ? row.flaw(0) : name + " is not a blob store";
+    if (flaw != null) {
+      return new Outcome.Invalid(flaw);
+    }
+    try (UploadValue pieces = UploadValue.of(value)) {
+      return new Upload(owner(subject).route(), deadline, row, pieces).run();
+    }
   }
 
   /** One row with its whole value. */
   public CompletableFuture<Optional<Row>> get(String subject, String key) {
     return owner(subject)
-        .connection()
-        .collect(RowsGrpc.getGetMethod(), getRequest(subject, key), deadline)
+        .collect(RowsGrpc.getGetMethod(), getRequest(subject, key), deadline, Duration.ZERO)
         .thenApply(StoreClient::join);
   }
 
@@ -142,16 +170,7 @@ public final class StoreClient {
    */
   public boolean download(String subject, String key, OutputStream to)
       throws IOException, InterruptedException {
-    AtomicBoolean found = new AtomicBoolean();
-    owner(subject).connection().stream(
-        RowsGrpc.getGetMethod(),
-        getRequest(subject, key),
-        deadline,
-        piece -> {
-          found.set(true);
-          piece.getValue().writeTo(to);
-        });
-    return found.get();
+    return new Download(owner(subject).readRoute(), deadline, getRequest(subject, key), to).run();
   }
 
   /** A page of one subject's rows. The first page's cursor is empty, as is the last one's next. */
@@ -165,13 +184,17 @@ public final class StoreClient {
 
   /** A page of all subjects' rows on one shard. On an append log, an offset is a cursor too. */
   public CompletableFuture<RowPage> scan(int shard, String cursor, int limit) {
-    return call(shards.get(shard), RowsGrpc.getScanMethod(), scanRequest(cursor, limit));
+    return call(shards.get(shard), RowsGrpc.getScanMethod(), scanRequest(shard, cursor, limit));
   }
 
   /** Up to {@code limit} matches: each shard's best, then each shard's second best, and so on. */
   public CompletableFuture<List<Row>> search(String query, int limit) {
-    SearchRequest request = SearchRequest.newBuilder().setQuery(query).setLimit(limit).build();
-    return Futures.all(shards, shard -> call(shard, RowsGrpc.getSearchMethod(), request))
+    SearchRequest.Builder request = SearchRequest.newBuilder().setQuery(query).setLimit(limit);
+    return Futures.all(
+            IntStream.range(0, shards()).boxed().toList(),
+            shard ->
+                call(
+                    shards.get(shard), RowsGrpc.getSearchMethod(), request.setShard(shard).build()))
         .thenApply(pages -> interleave(pages, limit));
   }
 
@@ -179,6 +202,14 @@ public final class StoreClient {
   public CompletableFuture<Long> count(String subject) {
     CountRequest request = CountRequest.newBuilder().setSubject(Ids.subject(subject)).build();
     return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
+  }
+
+  /** As {@link #count(String)}, on one of the {@link #copies} of the subject's shard. */
+  public CompletableFuture<Long> count(String subject, String node) {
+    CountRequest request = CountRequest.newBuilder().setSubject(Ids.subject(subject)).build();
+    return owner(subject)
+        .callCopy(node, RowsGrpc.getCountMethod(), request, deadline)
+        .thenApply(CountReply::getRows);
   }
 
   /** A count, with what an erasure would do in each table if the store can tell. Nodes only. */
@@ -190,9 +221,15 @@ public final class StoreClient {
 
   /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */
   public CompletableFuture<List<Long>> countEach(int shard, List<String> subjects) {
-    CountEachRequest.Builder request = CountEachRequest.newBuilder();
-    subjects.forEach(subject -> request.addSubjects(Ids.subject(subject)));
-    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), request.build())
+    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), countEachRequest(subjects))
+        .thenApply(CountEachReply::getRowsList);
+  }
+
+  /** As {@link #countEach(int, List)}, on one of the shard's {@link #copies}. */
+  public CompletableFuture<List<Long>> countEach(int shard, String node, List<String> subjects) {
+    return shards
+        .get(shard)
+        .callCopy(node, RowsGrpc.getCountEachMethod(), countEachRequest(subjects), deadline)
         .thenApply(CountEachReply::getRowsList);
   }
 
@@ -214,15 +251,15 @@ public final class StoreClient {
   public CompletableFuture<List<Row>> take(int shard, int max, Duration visibility, Duration wait) {
     TakeRequest request =
         TakeRequest.newBuilder()
+            .setShard(shard)
             .setMax(max)
             .setVisibilityMs(Math.toIntExact(visibility.toMillis()))
             .setWaitMs(Math.toIntExact(wait.toMillis()))
             .build();
     return shards
         .get(shard)
-        .connection()
-        .unary(RowsGrpc.getTakeMethod(), request, deadline.plus(wait))
-        .thenApply(RowPage::getRowsList);
+        .collect(RowsGrpc.getTakeMethod(), request, deadline, wait)
+        .thenApply(pages -> pages.get(0).getRowsList());
   }
 
   /**
@@ -231,16 +268,17 @@ public final class StoreClient {
    * take effect and the call fails with NOT_FOUND.
    */
   public CompletableFuture<Void> ack(int shard, Collection<Long> jobIds) {
-    AckRequest request = AckRequest.newBuilder().addAllJobIds(jobIds).build();
+    AckRequest request = AckRequest.newBuilder().setShard(shard).addAllJobIds(jobIds).build();
     return call(shards.get(shard), RowsGrpc.getAckMethod(), request)
         .thenAccept(
             reply -> {
               if (reply.getUnknownJobIdsCount() > 0) {
                 throw Status.NOT_FOUND
                     .withDescription(
-                        "%s never handed out %d of these jobs, such as %d"
+                        "Shard %d of %s never handed out %d of these jobs, such as %d"
                             .formatted(
-                                spec.nodeName(shard),
+                                shard,
+                                name,
                                 reply.getUnknownJobIdsCount(),
                                 reply.getUnknownJobIds(0)))
                     .asRuntimeException();
@@ -250,15 +288,17 @@ public final class StoreClient {
 
   /** A page of the jobs that one shard of a queue has stopped handing out. */
   public CompletableFuture<RowPage> deadLetters(int shard, String cursor, int limit) {
-    return call(shards.get(shard), RowsGrpc.getDeadLettersMethod(), scanRequest(cursor, limit));
+    return call(
+        shards.get(shard), RowsGrpc.getDeadLettersMethod(), scanRequest(shard, cursor, limit));
   }
 
   boolean closed() {
-    return shards.get(0).connection().closed();
+    return shards.get(0).route().closed();
   }
 
   void close() {
-    shards.forEach(Shard::close);
+    shards.forEach(shard -> shard.writes().close());
+    routes.close();
   }
 
   private boolean valid(Write write, Consumer<Outcome> callback) {
@@ -284,8 +324,8 @@ public final class StoreClient {
   }
 
   private Outcome upload(Shard shard, Write write) {
-    try {
-      return new Upload(shard.connection(), deadline).run(write, write.value().newInput());
+    try (UploadValue pieces = UploadValue.of(write.value())) {
+      return new Upload(shard.route(), deadline, write, pieces).run();
     } catch (IOException | InterruptedException | RuntimeException e) {
       return new Outcome.Unknown(e.toString());
     }
@@ -303,8 +343,14 @@ public final class StoreClient {
     return GetRequest.newBuilder().setSubject(Ids.subject(subject)).setKey(Ids.key(key)).build();
   }
 
-  private static ScanRequest scanRequest(String cursor, int limit) {
-    return ScanRequest.newBuilder().setCursor(cursor).setLimit(limit).build();
+  private static CountEachRequest countEachRequest(List<String> subjects) {
+    CountEachRequest.Builder request = CountEachRequest.newBuilder();
+    subjects.forEach(subject -> request.addSubjects(Ids.subject(subject)));
+    return request.build();
+  }
+
+  private static ScanRequest scanRequest(int shard, String cursor, int limit) {
+    return ScanRequest.newBuilder().setShard(shard).setCursor(cursor).setLimit(limit).build();
   }
 
   private static Optional<Row> join(List<Row> pieces) {

@@ -7,17 +7,23 @@ import java.util.function.BooleanSupplier;
 
 /** Repeats a step at the times of a {@link FlushSchedule}, for as long as it has work. */
 final class Ticker {
-  private final Connection connection;
   private final FlushSchedule schedule;
   private final BooleanSupplier step;
   private final AtomicBoolean armed = new AtomicBoolean();
   private final Runnable tick = this::tick;
+  private volatile Connection connection;
 
   /** The step returns whether it needs another tick. */
   Ticker(Connection connection, FlushSchedule schedule, BooleanSupplier step) {
     this.connection = connection;
     this.step = step;
     this.schedule = schedule;
+  }
+
+  /** From the next tick on, the step runs on that connection's thread, at that node's times. */
+  void follow(Connection node) {
+    connection = node;
+    schedule.follow(node.node());
   }
 
   void wake() {

@@ -3,83 +3,135 @@ package dev.cenotaph.client;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.WriteReply;
 import io.grpc.CallOptions;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one value to a blob store from the caller's thread, a piece at a time. */
+/**
+ * Streams one value to a blob store from the caller's thread, a piece at a time. After a failure it
+ * starts again at the shard's primary, under the same sender and id, for up to one more deadline.
+ */
 final class Upload {
-  private static final int PIECE_BYTES = 256 << 10;
+  private static final long ID = 1;
 
-  private final Connection connection;
-  private final long timeoutNanos;
+  private final Route route;
+  private final Duration deadline;
+  private final Write name;
+  private final UploadValue value;
+  private final PrimarySearch search;
+  private final Sendings sendings = new Sendings();
+  private Sender sender = Sendings.newSender();
+  private @Nullable Deadline retryUntil;
 
-  /** Until the stream's end is sent the node has no whole value, and so can store nothing. */
-  private boolean finished;
-
-  Upload(Connection connection, Duration timeout) {
-    this.connection = connection;
-    timeoutNanos = timeout.toNanos();
+  /** The value goes under the write's name. A value that cannot be read stores nothing. */
+  Upload(Route route, Duration deadline, Write name, UploadValue value) {
+    this.route = route;
+    this.deadline = deadline;
+    this.name = name;
+    this.value = value;
+    search = new PrimarySearch(route);
   }
 
-  /** Sends {@code value} under the write's name. A value that cannot be read stores nothing. */
-  Outcome run(Write name, InputStream value) throws IOException, InterruptedException {
+  Outcome run() throws IOException, InterruptedException {
+    Outcome outcome;
+    do {
+      search.catchUp();
+      Connection node = search.node();
+      try {
+        outcome = answered(node, send(node));
+      } catch (StatusException e) {
+        outcome = failed(node, e.getStatus());
+      }
+    } while (outcome == null);
+    return outcome;
+  }
+
+  private WriteReply send(Connection node)
+      throws IOException, InterruptedException, StatusException {
     BlockingClientCall<Mutation, WriteReply> call =
         ClientCalls.blockingClientStreamingCall(
-            connection.redialed(), RowsGrpc.getUploadMethod(), CallOptions.DEFAULT);
+            node.redialed(), RowsGrpc.getUploadMethod(), CallOptions.DEFAULT);
     try {
-      Mutation.Builder piece = name.toMessage().toBuilder();
+      Mutation.Builder piece = name.toMessage().toBuilder().setSender(sender).setId(ID);
       long total = 0;
-      byte[] bytes;
+      int index = 0;
+      ByteString bytes;
       boolean open;
       do {
-        bytes = value.readNBytes(PIECE_BYTES);
-        total += bytes.length;
+        bytes = value.piece(index++);
+        total += bytes.size();
         if (total > Limits.BLOB_BYTES) {
-          return new Outcome.Invalid(Write.tooLarge(Limits.BLOB_BYTES));
+          throw Status.INVALID_ARGUMENT
+              .withDescription(Write.tooLarge(Limits.BLOB_BYTES))
+              .asException();
         }
-        piece.setValue(ByteString.copyFrom(bytes));
-        open = call.write(piece.build(), timeoutNanos, TimeUnit.NANOSECONDS);
+        Mutation message = piece.setValue(bytes).build();
+        open = search.await(deadline, (timeout, unit) -> call.write(message, timeout, unit));
         piece.clear();
-      } while (open && bytes.length == PIECE_BYTES);
+      } while (open && bytes.size() == UploadValue.PIECE_BYTES);
+      // Until the stream's end is sent the node has no whole value, and so can store nothing.
       if (open) {
-        finished = true;
+        sendings.sent();
+        sender = sender.toBuilder().setResent(true).build();
         call.halfClose();
       }
-      return outcome(call.read(timeoutNanos, TimeUnit.NANOSECONDS));
-    } catch (StatusException e) {
-      return failed(e.getStatus());
-    } catch (TimeoutException e) {
-      return failed(Status.DEADLINE_EXCEEDED);
+      WriteReply reply = search.await(deadline, call::read);
+      if (reply == null || reply.getAcceptedCount() + reply.getRejectionsCount() == 0) {
+        throw Status.INTERNAL.withDescription("the upload got no answer").asException();
+      }
+      return reply;
     } finally {
       call.cancel("The upload is over", null);
     }
   }
 
-  private Outcome outcome(@Nullable WriteReply reply) {
-    if (reply != null && reply.getRejectionsCount() > 0) {
-      return Outcomes.of(connection.node(), reply.getRejections(0));
+  /** Like {@link #failed}, this returns null if the value is to be sent again. */
+  private @Nullable Outcome answered(Connection node, WriteReply reply)
+      throws InterruptedException {
+    if (reply.getRejectionsCount() == 0) {
+      route.answered(node, search.choice());
+      return Outcomes.ACCEPTED;
     }
-    return reply != null && reply.getAcceptedCount() > 0
-        ? Outcomes.ACCEPTED
-        : failed(Status.INTERNAL.withDescription("the upload got no answer"));
+    Rejection rejection = reply.getRejections(0);
+    Outcome outcome = sendings.rejected(node.node(), rejection);
+    return outcome != null || pause(search.failed(rejection))
+        ? outcome
+        : sendings.givenUp(Outcomes.of(node.node(), rejection));
   }
 
-  private Outcome failed(Status status) {
-    String detail = Outcomes.describe(connection.node(), status);
+  private @Nullable Outcome failed(Connection node, Status status) throws InterruptedException {
+    String detail = route.explain(Outcomes.describe(node.node(), status));
     if (Outcomes.barred(status) || status.getCode() == Status.Code.INVALID_ARGUMENT) {
-      return new Outcome.Invalid(detail);
+      sendings.notReceived();
+      return sendings.givenUp(new Outcome.Invalid(detail));
     }
-    return finished ? new Outcome.Unknown(detail) : new Outcome.Unreachable(detail);
+    sendings.unanswered();
+    if (PrimarySearch.mayPass(status) && pause(search.failed(status))) {
+      return null;
+    }
+    return sendings.maybeStored() ? new Outcome.Unknown(detail) : new Outcome.Unreachable(detail);
+  }
+
+  /** Waits before another attempt, or returns false if there is to be none. */
+  private boolean pause(Duration pause) throws InterruptedException {
+    if (retryUntil == null) {
+      retryUntil = Deadline.after(deadline.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    if (route.closed() || !value.repeatable() || retryUntil.isExpired()) {
+      return false;
+    }
+    TimeUnit.NANOSECONDS.sleep(pause.toNanos());
+    return true;
   }
 }

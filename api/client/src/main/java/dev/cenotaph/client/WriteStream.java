@@ -1,76 +1,64 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches the writes to one node onto one stream, which it opens again whenever it breaks.
+ * Batches one shard's writes onto one stream to its primary.
  *
- * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
- * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
- * worth sending, or for the {@link FlushSchedule}, whichever is first. To a node that says it is
- * crowded, a client whose writes overlap sends only at the scheduled times. Workers' results always
- * wait for those times, because no person is waiting for them.
+ * <p>When the stream breaks or the primary changes, a new stream first carries the unanswered
+ * writes again, in order and with their ids, by which the shard stores each once. They go one batch
+ * at a time, so that a node that is not ready, or has just taken over, is not flooded.
  *
- * <p>A write is handed to gRPC only when the stream is ready, and never twice. That is what makes
- * the writes still queued here safe to retry. Callbacks run with no lock held.
+ * <p>A write is handed to gRPC only when the stream is ready, so one that is still queued here is
+ * known not to be stored. Callbacks run with no lock held.
  */
 final class WriteStream {
-  private static final int WORTHWHILE_WRITES = 64;
-  private static final int WORTHWHILE_BYTES = 64 << 10;
-  private static final int WORTHWHILE_WHEN_CROWDED = 512;
-  private static final long OVERLAP_MEMORY_NANOS = 1_000_000_000;
+  private static final int MAX_RESENT_WRITES = 8192;
 
-  /**
-   * A batch of only refused writes gets no reply until they are audited, so a few unanswered
-   * batches do not stop the scheduled flushes.
-   */
-  private static final int SILENT_BATCHES_WHEN_SCHEDULED = 4;
+  /** The first batch after a failure only finds out whether the node takes writes. */
+  private static final int PROBE_WRITES = 16;
 
-  /** Over a real network, even a healthy node has this many unanswered batches besides the last. */
-  private static final int SILENT_BATCHES_WHEN_HEALTHY = 2;
-
-  private static final int MAX_LINGERS = 8;
-  private static final int MAX_BATCH_WRITES = 2048;
-  private static final int MAX_BATCH_BYTES = 1 << 20;
-
-  private final Connection connection;
+  private final Route route;
   private final Budget budget;
   private final FlushSchedule schedule;
   private final Ticker ticker;
-  private final long lingerNanos;
   private final long deadlineNanos;
-  private final Outcome timedOut;
-  private final Deque<PendingWrite> queue = new ArrayDeque<>();
-  private long queuedBytes;
-  private int queuedUrgent;
+  private final Sender sender = Sendings.newSender();
+  private final PrimarySearch search;
+  private final SentWrites sent = new SentWrites();
+  private final WriteQueue queue;
   private @Nullable Call call;
   private long reopenAtNanos = System.nanoTime();
-  private Outcome unsent;
+  private boolean probing;
+
+  /** What went wrong last, for the writes that reach their deadline. */
+  private @Nullable String trouble;
+
   private boolean crowded;
-  private long overlapUntilNanos = System.nanoTime();
   private boolean closed;
 
-  WriteStream(Connection connection, Budget budget, ClientOptions options) {
-    this.connection = connection;
+  WriteStream(Route route, Budget budget, ClientOptions options) {
+    this.route = route;
     this.budget = budget;
-    schedule = new FlushSchedule(connection.node(), options.linger());
-    ticker = new Ticker(connection, schedule, this::tick);
-    lingerNanos = options.linger().toNanos();
+    search = new PrimarySearch(route);
+    schedule = new FlushSchedule(search.node().node(), options.linger());
+    ticker = new Ticker(search.node(), schedule, this::tick);
+    queue = new WriteQueue(sent, options.linger());
     deadlineNanos = options.deadline().toNanos();
-    timedOut = new Outcome.Unknown(connection.node() + " did not answer in time");
-    unsent = new Outcome.Unreachable(connection.node() + " is not taking writes");
+    route.listen(this::routeChanged);
   }
 
   /** Queues a write whose room in the budget has been acquired. */
@@ -87,9 +75,11 @@ final class WriteStream {
     Call opening;
     synchronized (this) {
       long now = System.nanoTime();
-      expireQueued(now - deadlineNanos, unsent, ended);
-      if (call != null) {
-        call.sent.expire(now - deadlineNanos, timedOut, ended);
+      long overdue = now - deadlineNanos;
+      queue.expire(overdue, () -> new Outcome.Unreachable(why("is not taking writes")), ended);
+      sent.expire(overdue, this::timedOut, ended);
+      if (call != null && call.silentNanos(now) > Math.min(search.patienceNanos(), deadlineNanos)) {
+        retryAfter(search.failed(Status.DEADLINE_EXCEEDED));
       }
       opening = advance(now, /* scheduled= */ true);
       busy = busy();
@@ -99,14 +89,67 @@ final class WriteStream {
     return busy;
   }
 
-  /** Ends the queued writes. Those already sent end when the connection is closed. */
+  /** Ends every write. */
   void close() {
     List<PendingWrite> ended = new ArrayList<>();
     synchronized (this) {
       closed = true;
-      expireQueued(System.nanoTime(), Outcomes.CLOSED, ended);
+      endAll(Outcomes.CLOSED, ended);
     }
     PendingWrite.deliver(ended, budget);
+  }
+
+  private void endAll(Outcome notStored, List<PendingWrite> ended) {
+    long now = System.nanoTime();
+    sent.expire(now, pending -> pending.givenUp(notStored), ended);
+    queue.expire(now, () -> notStored, ended);
+  }
+
+  private Outcome timedOut(PendingWrite pending) {
+    String detail = why("did not answer in time");
+    return pending.maybeStored() ? new Outcome.Unknown(detail) : new Outcome.Unreachable(detail);
+  }
+
+  private String why(String ifNothingFailed) {
+    return route.explain(trouble != null ? trouble : search.node().node() + " " + ifNothingFailed);
+  }
+
+  /** A frozen primary says nothing, so its answers are not waited for once another is chosen. */
+  private void routeChanged() {
+    synchronized (this) {
+      if (search.catchUp()) {
+        drop();
+        probing = false;
+      }
+      reopenAtNanos = System.nanoTime();
+    }
+    resume();
+  }
+
+  private void resume() {
+    Call opening;
+    synchronized (this) {
+      opening = advance(System.nanoTime(), /* scheduled= */ false);
+    }
+    open(opening);
+  }
+
+  /** Ends the stream, and has another opened after the pause. */
+  private void retryAfter(Duration pause) {
+    drop();
+    probing = true;
+    reopenAtNanos = System.nanoTime() + pause.toNanos();
+    search.node().after(pause, this::resume);
+  }
+
+  private void drop() {
+    Call over = call;
+    call = null;
+    if (over != null) {
+      sent.rewind();
+      // The call may tell its listener at once, which must not happen under the lock.
+      over.node.after(Duration.ZERO, over::cancel);
+    }
   }
 
   private boolean enqueue(PendingWrite pending) {
@@ -115,12 +158,7 @@ final class WriteStream {
       if (closed) {
         return false;
       }
-      if (busy()) {
-        overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
-      }
       queue.add(pending);
-      queuedBytes += pending.bytes;
-      queuedUrgent += pending.urgent ? 1 : 0;
       opening = advance(pending.queuedAtNanos, /* scheduled= */ false);
     }
     open(opening);
@@ -129,7 +167,7 @@ final class WriteStream {
   }
 
   private boolean busy() {
-    return !queue.isEmpty() || (call != null && !call.sent.isEmpty());
+    return !queue.isEmpty() || !sent.isEmpty();
   }
 
   /** Sends what is due, or returns a new call for the caller to open outside the lock. */
@@ -138,10 +176,12 @@ final class WriteStream {
       flush(call, nowNanos, scheduled);
       return null;
     }
-    if (queue.isEmpty() || nowNanos - reopenAtNanos < 0) {
+    if (!busy() || nowNanos - reopenAtNanos < 0) {
       return null;
     }
-    call = new Call();
+    search.catchUp();
+    ticker.follow(search.node());
+    call = new Call(search.node());
     return call;
   }
 
@@ -149,12 +189,21 @@ final class WriteStream {
     if (opening == null) {
       return;
     }
-    connection.redial();
+    opening.node.redial();
     opening.rpc.start(opening, new Metadata());
     opening.rpc.request(Integer.MAX_VALUE);
+    boolean probed;
     synchronized (this) {
       opening.started = true;
+      probed = probing;
+      if (!opening.equals(call)) {
+        opening.node.after(Duration.ZERO, opening::cancel);
+      }
       flush(opening);
+    }
+    if (!probed) {
+      // A takeover then needs no new connection, nor its TLS handshake.
+      route.copies().forEach(copy -> Channels.connect(copy.channel()));
     }
   }
 
@@ -163,66 +212,84 @@ final class WriteStream {
   }
 
   private void flush(Call on, long nowNanos, boolean scheduled) {
-    while (on.equals(call) && on.started && due(on, nowNanos, scheduled) && on.rpc.isReady()) {
-      List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
-      WriteBatch.Builder batch = WriteBatch.newBuilder();
-      int bytes = 0;
-      while (!queue.isEmpty() && writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES) {
-        PendingWrite pending = dequeue();
-        writes.add(pending);
-        batch.addWrites(pending.write.toMessage());
-        bytes += pending.bytes;
-      }
-      batch.setFirstId(on.sent.add(writes.toArray(PendingWrite[]::new), nowNanos));
-      on.rpc.sendMessage(batch.build());
+    if (!on.equals(call) || !on.started || (!on.caughtUp && !resend(on, nowNanos))) {
+      return;
+    }
+    while (on.equals(call) && queue.due(nowNanos, scheduled, crowded) && on.rpc.isReady()) {
+      List<PendingWrite> writes = queue.takeBatch();
+      long firstId = sent.add(writes.toArray(PendingWrite[]::new), nowNanos);
+      transmit(on, new SentWrites.Run(firstId, writes), nowNanos);
     }
   }
 
-  private boolean due(Call on, long nowNanos, boolean scheduled) {
-    if (queue.isEmpty()) {
+  /** Sends the next of the earlier streams' writes. Returns whether new writes may now follow. */
+  private boolean resend(Call on, long nowNanos) {
+    if (on.awaitedId > 0 || !on.rpc.isReady()) {
       return false;
     }
-    if (scheduled && on.sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_WHEN_SCHEDULED) {
-      return true;
+    SentWrites.Run run =
+        sent.nextResend(probing ? PROBE_WRITES : MAX_RESENT_WRITES, WriteQueue.MAX_BATCH_BYTES);
+    on.caughtUp = run == null;
+    if (run != null) {
+      on.awaitedId = run.firstId();
+      transmit(on, run, nowNanos);
     }
-    if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
-      return queue.size() >= WORTHWHILE_WHEN_CROWDED
-          || (scheduled && lingered(on, nowNanos - queue.element().queuedAtNanos));
-    }
-    return !on.sent.awaitsReply()
-        || queue.size() >= WORTHWHILE_WRITES
-        || queuedBytes >= WORTHWHILE_BYTES
-        || lingered(on, nowNanos - queue.element().queuedAtNanos);
+    return on.caughtUp;
   }
 
-  /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
-  private boolean lingered(Call on, long waitedNanos) {
-    if (waitedNanos < lingerNanos) {
-      return false;
+  private void transmit(Call on, SentWrites.Run run, long nowNanos) {
+    WriteBatch.Builder batch =
+        WriteBatch.newBuilder()
+            .setFirstId(run.firstId())
+            .setSender(
+                sender.toBuilder().setSettledBelow(sent.settledBelow()).setResent(!on.caughtUp));
+    for (PendingWrite pending : run.writes()) {
+      pending.sent();
+      batch.addWrites(pending.write.toMessage());
     }
-    int silent = on.sent.silentBatches(MAX_LINGERS + SILENT_BATCHES_WHEN_HEALTHY);
-    return waitedNanos >= lingerNanos * (silent - SILENT_BATCHES_WHEN_HEALTHY);
+    on.expect(nowNanos);
+    on.rpc.sendMessage(batch.build());
   }
 
-  private void expireQueued(long queuedByNanos, Outcome outcome, List<PendingWrite> ended) {
-    while (!queue.isEmpty() && queue.element().queuedAtNanos - queuedByNanos <= 0) {
-      ended.add(dequeue().ending(outcome));
-    }
-  }
-
-  private PendingWrite dequeue() {
-    PendingWrite pending = queue.remove();
-    queuedBytes -= pending.bytes;
-    queuedUrgent -= pending.urgent ? 1 : 0;
-    return pending;
-  }
-
-  /** One gRPC call that carries the stream, from its opening until it breaks. */
+  /** One gRPC call that carries the stream. Once it has been dropped, what it says is ignored. */
   private final class Call extends ClientCall.Listener<WriteReply> {
-    private final ClientCall<WriteBatch, WriteReply> rpc =
-        connection.channel().newCall(RowsGrpc.getWriteMethod(), CallOptions.DEFAULT);
-    private final SentWrites sent = new SentWrites();
+    private final Connection node;
+    private final ClientCall<WriteBatch, WriteReply> rpc;
     private boolean started;
+    private boolean everAnswered;
+    private boolean expecting = true;
+    private long expectingSinceNanos = System.nanoTime();
+
+    /** Whether all of the earlier streams' writes have been sent again. */
+    private boolean caughtUp;
+
+    /** The first id of the batch that was last sent again, until any of it is answered. */
+    private long awaitedId;
+
+    Call(Connection node) {
+      this.node = node;
+      rpc = node.channel().newCall(RowsGrpc.getWriteMethod(), CallOptions.DEFAULT);
+    }
+
+    void expect(long nowNanos) {
+      if (!expecting) {
+        expecting = true;
+        expectingSinceNanos = nowNanos;
+      }
+    }
+
+    long silentNanos(long nowNanos) {
+      return expecting && busy() ? nowNanos - expectingSinceNanos : 0;
+    }
+
+    void cancel() {
+      synchronized (WriteStream.this) {
+        if (!started) {
+          return;
+        }
+      }
+      rpc.cancel("The stream has been replaced", null);
+    }
 
     @Override
     public void onReady() {
@@ -234,37 +301,79 @@ final class WriteStream {
     @Override
     public void onMessage(WriteReply reply) {
       List<PendingWrite> ended = new ArrayList<>();
+      Route.Choice choice;
       synchronized (WriteStream.this) {
+        if (!equals(call)) {
+          return;
+        }
+        choice = search.choice();
+        everAnswered = true;
+        expecting = false;
         crowded = reply.getCrowded();
-        if (reply.getAcceptedCount() > 0) {
-          schedule.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
+        accept(reply, ended);
+        Rejection passing = reject(reply, ended);
+        if (passing != null) {
+          trouble = Outcomes.describe(node.node(), passing);
+          retryAfter(search.failed(passing));
+        } else {
+          trouble = null;
+          probing = false;
+          search.succeeded();
+          flush(this);
         }
-        for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
-          sent.answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);
-        }
-        for (Rejection rejection : reply.getRejectionsList()) {
-          sent.answer(rejection.getId(), 1, Outcomes.of(connection.node(), rejection), ended);
-        }
-        flush(this);
+      }
+      if (reply.getAcceptedCount() > 0) {
+        route.answered(node, choice);
       }
       PendingWrite.deliver(ended, budget);
     }
 
+    private void accept(WriteReply reply, List<PendingWrite> ended) {
+      if (reply.getAcceptedCount() > 0) {
+        schedule.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
+      }
+      for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
+        answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);
+      }
+    }
+
+    /** Returns the last rejection whose write must be sent again, if there is one. */
+    private @Nullable Rejection reject(WriteReply reply, List<PendingWrite> ended) {
+      Rejection passing = null;
+      for (Rejection rejection : reply.getRejectionsList()) {
+        PendingWrite pending = sent.get(rejection.getId());
+        // A write that has passed its deadline is gone, but its answer still shows progress.
+        Outcome outcome =
+            pending == null ? Outcomes.CLOSED : pending.rejected(node.node(), rejection);
+        if (outcome == null || Sendings.notPrimary(rejection)) {
+          passing = rejection;
+        } else {
+          answer(rejection.getId(), 1, outcome, ended);
+        }
+      }
+      return passing;
+    }
+
+    private void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {
+      sent.answer(firstId, count, outcome, ended);
+      if (firstId + count > awaitedId) {
+        awaitedId = 0;
+      }
+    }
+
     @Override
     public void onClose(Status status, Metadata trailers) {
-      String detail = Outcomes.describe(connection.node(), status);
       List<PendingWrite> ended = new ArrayList<>();
       synchronized (WriteStream.this) {
-        long now = System.nanoTime();
-        call = null;
-        reopenAtNanos = now + Connection.RECONNECT_GAP.toNanos();
-        if (Outcomes.barred(status) && !sent.everAnswered()) {
-          sent.expire(now, new Outcome.Invalid(detail), ended);
-          expireQueued(now, new Outcome.Invalid(detail), ended);
-        } else {
-          sent.expire(now, new Outcome.Unknown(detail), ended);
-          unsent = new Outcome.Unreachable(detail);
+        if (!equals(call) || closed) {
+          return;
         }
+        trouble = Outcomes.describe(node.node(), status);
+        if (Outcomes.barred(status) && !everAnswered) {
+          sent.forEach(Sendings::notReceived);
+          endAll(new Outcome.Invalid(trouble), ended);
+        }
+        retryAfter(search.failed(status));
       }
       PendingWrite.deliver(ended, budget);
     }

@@ -39,6 +39,29 @@ final class FakeCluster implements AutoCloseable {
     return shards[0];
   }
 
+  /** Starts a store with one shard, and a copy of it for each of the three services. */
+  void copies(String name, StoreKind kind, FakeRows... copies) throws IOException {
+    stores.add(new StoreSpec(name, kind, 1, null).withCopies(copies.length, 0));
+    for (int node = 0; node < copies.length; node++) {
+      add(name, node, copies[node]);
+    }
+  }
+
+  ClusterMap map() {
+    return new ClusterMap("test", stores, nodes);
+  }
+
+  String address(String node) {
+    return map().node(node).rpc();
+  }
+
+  /** A client that knows only the authority. */
+  CenotaphClient connect(String token, ClientOptions options) {
+    List<String> members = map().authority().stream().map(NodeSpec::rpc).toList();
+    clients.add(CenotaphClient.connect(members, token, null, options));
+    return Iterables.getLast(clients);
+  }
+
   void authority(List<? extends BindableService> members) throws IOException {
     for (int i = 0; i < members.size(); i++) {
       add(null, i, members.get(i));
@@ -60,7 +83,7 @@ final class FakeCluster implements AutoCloseable {
   }
 
   void restart(String node, BindableService service) throws IOException {
-    serve(new ClusterMap("test", stores, nodes).node(node), service);
+    serve(map().node(node), service);
   }
 
   @Override

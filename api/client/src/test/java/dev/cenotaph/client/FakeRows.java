@@ -17,10 +17,12 @@ import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.RowsGrpc;
 import dev.cenotaph.protocol.v1.SearchRequest;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TakeRequest;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +50,17 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   final Set<Long> acked = ConcurrentHashMap.newKeySet();
   final AtomicInteger takes = new AtomicInteger();
   volatile Consumer<Received> script = Received::accept;
+  final Queue<Mutation> uploads = new ConcurrentLinkedQueue<>();
 
-  record Received(long id, Mutation write, StreamObserver<WriteReply> replies) {
+  /** Gets, takes and acks, which fail with the refusal if that is not OK. */
+  final AtomicInteger reads = new AtomicInteger();
+
+  volatile Status refusal = Status.OK;
+  volatile boolean silentReads;
+  volatile boolean silentUploads;
+  volatile boolean stallsAfterOnePiece;
+
+  record Received(long id, Sender sender, Mutation write, StreamObserver<WriteReply> replies) {
     void accept() {
       reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1));
     }
@@ -72,6 +83,12 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
     void turnAway(TurnedAway.Cause cause) {
       reject(Rejection.newBuilder().setTurnedAway(TurnedAway.newBuilder().setCause(cause)));
+    }
+
+    void notPrimary(String hint) {
+      TurnedAway.Builder why = TurnedAway.newBuilder().setCause(TurnedAway.Cause.NOT_PRIMARY);
+      why.getPrimaryBuilder().setRpc(hint);
+      reject(Rejection.newBuilder().setTurnedAway(why));
     }
 
     private void reject(Rejection.Builder rejection) {
@@ -99,7 +116,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
         batch -> {
           batches.incrementAndGet();
           for (int i = 0; i < batch.getWritesCount(); i++) {
-            Received write = new Received(batch.getFirstId() + i, batch.getWrites(i), replies);
+            Received write =
+                new Received(
+                    batch.getFirstId() + i, batch.getSender(), batch.getWrites(i), replies);
             Consumer<Received> answer = script;
             writes.add(write);
             answer.accept(write);
@@ -115,19 +134,28 @@ class FakeRows extends RowsGrpc.RowsImplBase {
         pieces::add,
         () -> {
           Mutation first = pieces.get(0);
+          uploads.add(first);
           blobs.put(
               first.getKey(), ByteString.copyFrom(Lists.transform(pieces, Mutation::getValue)));
-          script.accept(new Received(0, first, replies));
-          replies.onCompleted();
+          if (!silentUploads) {
+            script.accept(new Received(first.getId(), first.getSender(), first, replies));
+            replies.onCompleted();
+          }
         });
   }
 
   @Override
   public void get(GetRequest request, StreamObserver<Row> replies) {
+    if (!serves()) {
+      return;
+    }
     ByteString value = blobs.getOrDefault(request.getKey(), ByteString.EMPTY);
     for (int at = 0; at < value.size(); at += Limits.VALUE_BYTES) {
       ByteString piece = value.substring(at, Math.min(value.size(), at + Limits.VALUE_BYTES));
       replies.onNext(Row.newBuilder().setKey(request.getKey()).setValue(piece).build());
+      if (stallsAfterOnePiece) {
+        return;
+      }
     }
     replies.onCompleted();
   }
@@ -144,6 +172,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   @Override
   public void take(TakeRequest request, StreamObserver<RowPage> replies) {
+    if (!serves()) {
+      return;
+    }
     List<Row> taken =
         Stream.generate(jobs::poll).limit(request.getMax()).takeWhile(Objects::nonNull).toList();
     takes.addAndGet(taken.isEmpty() ? 0 : 1);
@@ -153,6 +184,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   @Override
   public void ack(AckRequest request, StreamObserver<AckReply> replies) {
+    if (!serves()) {
+      return;
+    }
     acked.addAll(request.getJobIdsList());
     answer(
         replies,
@@ -160,6 +194,14 @@ class FakeRows extends RowsGrpc.RowsImplBase {
             .addAllUnknownJobIds(
                 request.getJobIdsList().stream().filter(unknownJobs::contains).toList())
             .build());
+  }
+
+  private boolean serves() {
+    reads.incrementAndGet();
+    if (!refusal.isOk()) {
+      throw refusal.asRuntimeException();
+    }
+    return !silentReads;
   }
 
   static <T> void answer(StreamObserver<T> replies, T reply) {

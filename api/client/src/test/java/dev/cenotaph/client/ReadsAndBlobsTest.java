@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -80,7 +81,10 @@ class ReadsAndBlobsTest {
         .isInstanceOf(Outcome.Erased.class);
 
     cluster.kill("documents-0");
-    StoreClient fresh = cluster.client(ClientOptions.DEFAULT).store("documents");
+    StoreClient fresh =
+        cluster
+            .client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)))
+            .store("documents");
     assertThat(fresh.upload("s", 1, "k", InputStream.nullInputStream()))
         .isInstanceOf(Outcome.Unreachable.class);
   }

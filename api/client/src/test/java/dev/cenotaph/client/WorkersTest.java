@@ -8,7 +8,6 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.TurnedAway;
-import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -99,11 +98,11 @@ class WorkersTest {
   }
 
   @Test
-  void anUnknownWriteIsNotResentAndItsJobStaysQueued() {
-    ledger.script = write -> write.replies().onError(Status.UNAVAILABLE.asException());
+  void anUnknownWriteIsNotMadeAnewAndItsJobStaysQueued() {
+    ledger.script = write -> write.turnAway(TurnedAway.Cause.OUTCOME_UNKNOWN);
     assertThat(runOneJob(job -> writeResult(job).exceptionally(swallowed -> null)))
         .isEqualTo(Job.Result.FAILED);
-    assertThat(ledger.writes).hasSize(1);
+    assertThat(ledger.writes).extracting(FakeRows.Received::id).containsOnly(1L);
     assertThat(queue.acked).isEmpty();
   }
 
@@ -160,7 +159,7 @@ class WorkersTest {
   void anAckThatTheShardDoesNotKnowFailsItsCallerButStopsNoWorker() {
     queue.unknownJobs.add(1L);
     assertThatThrownBy(() -> client.store("queue").ack(0, List.of(1L)).get())
-        .hasMessageContaining("NOT_FOUND: queue-0 never handed out 1 of these jobs");
+        .hasMessageContaining("NOT_FOUND: Shard 0 of queue never handed out 1 of these jobs");
 
     enqueue(20);
     Workers workers = start(1, this::writeResult);

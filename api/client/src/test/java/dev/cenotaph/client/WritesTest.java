@@ -171,22 +171,34 @@ class WritesTest {
   }
 
   @Test
-  void aCrashLeavesSentWritesUnknownAndLaterOnesWaitForTheRestart() throws Exception {
+  void writesWaitForARestartAndThoseUnansweredAreSentAgainFirst() throws Exception {
     node.staySilent();
     StoreClient ledger = ledger(OPTIONS);
     CompletableFuture<Outcome> sent = ledger.tryWrite(put("sent"));
     await().until(() -> node.writes.size() == 1);
 
     cluster.kill("ledger-0");
-    assertThat(sent.get()).isInstanceOf(Outcome.Unknown.class);
     assertThatThrownBy(() -> ledger.count("s").get()).hasMessageContaining("UNAVAILABLE: ledger-0");
     CompletableFuture<Outcome> later = ledger.tryWrite(put("later"));
     FakeRows restarted = new FakeRows();
     cluster.restart("ledger-0", restarted);
 
     assertThat(later.get()).isEqualTo(Outcomes.ACCEPTED);
-    assertThat(restarted.keys()).containsExactly("later");
-    assertThat(ledger.count("s").get()).isEqualTo(1);
+    assertThat(sent.get()).isEqualTo(Outcomes.ACCEPTED);
+    assertThat(restarted.keys()).containsExactly("sent", "later");
+    assertThat(restarted.writes.element().id()).isEqualTo(node.writes.element().id());
+    assertThat(ledger.count("s").get()).isEqualTo(2);
+  }
+
+  @Test
+  void aWriteWhoseNodeCrashesAndStaysDownIsUnknown() throws Exception {
+    node.staySilent();
+    CompletableFuture<Outcome> sent = ledger(IMPATIENT).tryWrite(put("sent"));
+    await().until(() -> node.writes.size() == 1);
+
+    cluster.kill("ledger-0");
+
+    assertThat(sent.get()).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test

@@ -64,6 +64,15 @@ public final class Channels {
     return to -> node.framed(thread.carry(node.grpc(to.rpc())).build(), to, thread::loop);
   }
 
+  /** Starts to connect ahead of the first call, unless the channel is connected. */
+  public static void connect(ManagedChannel channel) {
+    if (channel instanceof FrameChannel frames) {
+      frames.connect();
+    } else {
+      channel.getState(true);
+    }
+  }
+
   private record Caller(String token, @Nullable TlsContexts tls, int resendMs) {
     static Caller app(String token, @Nullable String caPem) {
       return new Caller(token, caPem == null ? null : TlsContexts.ofApp(caPem), 0);

@@ -47,11 +47,22 @@ final class FrameChannel extends ManagedChannel {
     if (options.getExecutor() != null || grpc.isShutdown()) {
       return grpc.newCall(method, options);
     }
+    return new CallerCall<>(link(), method, options.getDeadline());
+  }
+
+  /** Starts to connect to the frames port, unless there is a connection. */
+  synchronized void connect() {
+    if (!grpc.isShutdown()) {
+      link();
+    }
+  }
+
+  private CallerLink link() {
     if (link == null || link.isClosed()) {
       link = new CallerLink(loop(), target);
       link.connect();
     }
-    return new CallerCall<>(link, method, options.getDeadline());
+    return link;
   }
 
   @Override

@@ -1,0 +1,86 @@
+package dev.cenotaph.client;
+
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.Sender;
+import dev.cenotaph.protocol.v1.TurnedAway.Cause;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of the times that one write has been sent. A node's rejection speaks for one
+ * sending only, so this decides what the app may be told. Not thread-safe.
+ */
+class Sendings {
+  private static final SecureRandom SENDER_IDS = new SecureRandom();
+
+  private boolean inFlight;
+
+  /** An earlier sending may have stored the write. */
+  private boolean inDoubt;
+
+  /** The node that answered the last sending with OUTCOME_UNKNOWN. */
+  private @Nullable String unsureNode;
+
+  static Sender newSender() {
+    return Sender.newBuilder()
+        .setId(SENDER_IDS.longs().filter(id -> id != 0).findFirst().orElseThrow())
+        .setStartedAtMs(System.currentTimeMillis())
+        .build();
+  }
+
+  static boolean notPrimary(Rejection rejection) {
+    return rejection.getTurnedAway().getCause() == Cause.NOT_PRIMARY;
+  }
+
+  final void sent() {
+    inFlight = true;
+  }
+
+  /** The sending that is under way, if there is one, will get no answer. */
+  final void unanswered() {
+    inDoubt |= inFlight;
+    inFlight = false;
+  }
+
+  /** The node rejected the caller before it read the write. */
+  final void notReceived() {
+    inFlight = false;
+  }
+
+  final boolean maybeStored() {
+    return inFlight || inDoubt;
+  }
+
+  /** The outcome of a write that will not be sent again, given the one for a write not stored. */
+  final Outcome givenUp(Outcome notStored) {
+    return maybeStored()
+        ? new Outcome.Unknown("It may have been stored before this: " + notStored)
+        : notStored;
+  }
+
+  /** The write's outcome, or null if it should be sent again. */
+  final @Nullable Outcome rejected(String node, Rejection rejection) {
+    inFlight = false;
+    Outcome outcome = Outcomes.of(node, rejection);
+    // A deposed primary says so once, and then NOT_PRIMARY. One that repeats it cannot know.
+    boolean repeated = node.equals(unsureNode);
+    unsureNode = outcome instanceof Outcome.Unknown ? node : null;
+    if (unsureNode != null) {
+      inDoubt = true;
+      return repeated ? outcome : null;
+    }
+    if (notPrimary(rejection)) {
+      return null;
+    }
+    // A generation that the gate refuses was refused before too, or an erasure has covered it
+    // since.
+    boolean judged =
+        outcome instanceof Outcome.Refused refused
+            && refused.refusal().reason() != Reason.UNVERIFIED;
+    if (!inDoubt || judged) {
+      return outcome;
+    }
+    return outcome.retryable() ? null : givenUp(outcome);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.cenotaph.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.shards.ShardWatcher;
+import dev.cenotaph.protocol.v1.NodeAddress;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.StoreShards;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One store's connections, one for each node, and its shards' routes over them. Thread-safe. */
+final class StoreRoutes {
+  private final String store;
+  private final Function<NodeSpec, Connection> dial;
+  private final Duration deadline;
+  private final Map<String, Connection> connections = new ConcurrentHashMap<>();
+  private final List<Route> routes = new ArrayList<>();
+
+  // Guarded by this.
+  private final Map<String, NodeAddress> mapped = new HashMap<>();
+  private boolean closed;
+
+  /** {@code first} comes from a cluster file or from the shard map. */
+  StoreRoutes(StoreShards first, Function<NodeSpec, Connection> dial, Duration deadline) {
+    store = first.getStore();
+    this.dial = dial;
+    this.deadline = deadline;
+    first.getNodesList().forEach(node -> connections.put(node.getName(), connect(node)));
+    for (ShardState shard : first.getShardsList()) {
+      List<Connection> copies =
+          List.copyOf(Lists.transform(shard.getCopiesList(), copy -> node(copy.getNode())));
+      Route route = new Route(copies);
+      route.update(shard, this::node);
+      routes.add(route);
+    }
+  }
+
+  int shards() {
+    return routes.size();
+  }
+
+  Route route(int shard) {
+    return routes.get(shard);
+  }
+
+  /** The shard's agent and its standby, if it is an external store's and has one. */
+  @Nullable NodeGroup agents(int shard) {
+    Connection first = routes.get(shard).copies().get(0);
+    Connection standby = connections.get(NodeSpec.standbyName(first.node()));
+    return standby == null ? null : new NodeGroup("agent", List.of(first, standby), deadline);
+  }
+
+  /** Keeps the routes current for as long as the watcher runs. */
+  void follow(ShardWatcher watcher) {
+    watcher.listen(
+        newest -> {
+          // With another number of shards, the map's shards are not the ones that are routed here.
+          if (newest.getStore().equals(store) && newest.getShardsCount() == routes.size()) {
+            update(newest);
+          }
+        });
+  }
+
+  void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    routes.forEach(Route::close);
+    connections.values().forEach(Connection::close);
+  }
+
+  private void update(StoreShards newest) {
+    List<Connection> replaced = reconnect(newest.getNodesList());
+    for (ShardState shard : newest.getShardsList()) {
+      if (shard.getCopiesList().stream()
+          .allMatch(copy -> connections.containsKey(copy.getNode()))) {
+        routes.get(shard.getShard()).update(shard, this::node);
+      }
+    }
+    replaced.forEach(Connection::close);
+  }
+
+  /**
+   * Connects to the nodes that are new or have moved, and returns the connections that they had. A
+   * cluster file may reach a node by another address than the map's, such as through a proxy, so
+   * its address stands until the map's changes.
+   */
+  private synchronized List<Connection> reconnect(List<NodeAddress> nodes) {
+    List<Connection> replaced = new ArrayList<>();
+    for (NodeAddress node : closed ? List.<NodeAddress>of() : nodes) {
+      NodeAddress before = mapped.put(node.getName(), node);
+      if (!connections.containsKey(node.getName()) || (before != null && !before.equals(node))) {
+        Connection old = connections.put(node.getName(), connect(node));
+        if (old != null) {
+          replaced.add(old);
+        }
+      }
+    }
+    return replaced;
+  }
+
+  private Connection node(String name) {
+    Connection node = connections.get(name);
+    checkArgument(node != null, "No address is known for %s", name);
+    return node;
+  }
+
+  private Connection connect(NodeAddress node) {
+    String name = node.getName();
+    // A name is the store's, a hyphen, the number, and perhaps more for a standby.
+    int number = Integer.parseInt(name.substring(store.length() + 1).replaceFirst("-.*", ""));
+    String frames = Strings.emptyToNull(node.getFrames());
+    return dial.apply(
+        new NodeSpec(
+            name, store, number, node.getHttp(), node.getRpc(), frames, List.of(), "", ""));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.cenotaph.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * One shard's writes that have never been sent, and when the next batch of them is due. Not
+ * thread-safe.
+ *
+ * <p>A message costs far more than a write inside one. So a write leaves at once if the last batch
+ * has been answered. Otherwise it waits, with those that follow it, for that answer, for a batch
+ * worth sending, or for the {@link FlushSchedule}, whichever is first. To a node that says it is
+ * crowded, a client whose writes overlap sends only at the scheduled times. Workers' results always
+ * wait for those times, because no person is waiting for them.
+ */
+final class WriteQueue {
+  static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final int MAX_BATCH_WRITES = 2048;
+  private static final int WORTHWHILE_WRITES = 64;
+  private static final int WORTHWHILE_BYTES = 64 << 10;
+  private static final int WORTHWHILE_WHEN_CROWDED = 512;
+  private static final long OVERLAP_MEMORY_NANOS = 1_000_000_000;
+
+  /**
+   * A batch of only refused writes gets no reply until they are audited, so a few unanswered
+   * batches do not stop the scheduled flushes.
+   */
+  private static final int SILENT_BATCHES_WHEN_SCHEDULED = 4;
+
+  /** Over a real network, even a healthy node has this many unanswered batches besides the last. */
+  private static final int SILENT_BATCHES_WHEN_HEALTHY = 2;
+
+  private static final int MAX_LINGERS = 8;
+
+  private final SentWrites sent;
+  private final long lingerNanos;
+  private final Deque<PendingWrite> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int queuedUrgent;
+  private long overlapUntilNanos = System.nanoTime();
+
+  /** {@code sent} holds the batches that are ahead of the queue. */
+  WriteQueue(SentWrites sent, Duration linger) {
+    this.sent = sent;
+    lingerNanos = linger.toNanos();
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  void add(PendingWrite pending) {
+    if (!queue.isEmpty() || !sent.isEmpty()) {
+      overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
+    }
+    queue.add(pending);
+    queuedBytes += pending.bytes;
+    queuedUrgent += pending.urgent ? 1 : 0;
+  }
+
+  List<PendingWrite> takeBatch() {
+    List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
+    int bytes = 0;
+    while (!queue.isEmpty() && writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES) {
+      PendingWrite pending = dequeue();
+      writes.add(pending);
+      bytes += pending.bytes;
+    }
+    return writes;
+  }
+
+  boolean due(long nowNanos, boolean scheduled, boolean crowded) {
+    if (queue.isEmpty()) {
+      return false;
+    }
+    if (scheduled && sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_WHEN_SCHEDULED) {
+      return true;
+    }
+    if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
+      return queue.size() >= WORTHWHILE_WHEN_CROWDED
+          || (scheduled && lingered(nowNanos - queue.element().queuedAtNanos));
+    }
+    return !sent.awaitsReply()
+        || queue.size() >= WORTHWHILE_WRITES
+        || queuedBytes >= WORTHWHILE_BYTES
+        || lingered(nowNanos - queue.element().queuedAtNanos);
+  }
+
+  /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
+  private boolean lingered(long waitedNanos) {
+    if (waitedNanos < lingerNanos) {
+      return false;
+    }
+    int silent = sent.silentBatches(MAX_LINGERS + SILENT_BATCHES_WHEN_HEALTHY);
+    return waitedNanos >= lingerNanos * (silent - SILENT_BATCHES_WHEN_HEALTHY);
+  }
+
+  void expire(long queuedByNanos, Supplier<Outcome> outcome, List<PendingWrite> ended) {
+    while (!queue.isEmpty() && queue.element().queuedAtNanos - queuedByNanos <= 0) {
+      ended.add(dequeue().ending(outcome.get()));
+    }
+  }
+
+  private PendingWrite dequeue() {
+    PendingWrite pending = queue.remove();
+    queuedBytes -= pending.bytes;
+    queuedUrgent -= pending.urgent ? 1 : 0;
+    return pending;
+  }
+}
