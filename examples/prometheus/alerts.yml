@@ -8,10 +8,26 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer", runbook: A store is down}
       - alert: CenotaphStoreNotServing
-        expr: cenotaph_store_ready == 0 or cenotaph_node_serving == 0
+        expr: cenotaph_store_ready == 0 or on(instance) cenotaph_node_serving == 0
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} runs but does not serve", runbook: A store is down}
+      - alert: CenotaphShardHasNoPrimary
+        expr: max by (store, shard) (cenotaph_shard_has_primary and on(instance) cenotaph_authority_leader == 1) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} of {{ $labels.store }} takes no writes", runbook: A store is down}
+      - alert: CenotaphShardStopped
+        expr: max by (store, shard) (cenotaph_shard_stopped and on(instance) cenotaph_authority_leader == 1) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} of {{ $labels.store }} has stopped; GET /v1/shards says why"
+          runbook: A store's log is lost
+      - alert: CenotaphShardShortOfCopies
+        expr: max by (store, shard) ((cenotaph_shard_copies - cenotaph_shard_copies_in_sync) and on(instance) cenotaph_authority_leader == 1) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} of {{ $labels.store }} has a copy out of sync", runbook: A store is down}
       - alert: CenotaphStoreDiverged
         expr: cenotaph_node_diverged == 1
         labels: {severity: page}
@@ -68,7 +84,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A store has a fault, and may confirm no erasure; cenotaph alerts names it"}
       - alert: CenotaphRefusalsNotShipped
-        expr: cenotaph_audit_spool_bytes > 1e6
+        expr: max without (shard) (cenotaph_audit_spool_bytes) > 1e6
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} holds refusals that the audit log lacks"}

@@ -199,7 +199,7 @@ public final class Participant {
     long through = Math.min(from + limit, head.getPosition());
     return FenceCopyReply.newBuilder()
         .setFrom(identity.incarnation().setNumber(status().incarnation()))
-        .setShard(parts.shard.state())
+        .setKnown(parts.shard.known())
         .setBootId(parts.bootId)
         .setHead(head)
         .addAllFences(parts.fences.read(from + 1, through))

@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.KnownStates;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -30,26 +31,22 @@ final class ShardView implements ShardChannel {
   private final FenceLog fences;
   private final Barrier barrier;
   private final long bootId;
+  private final ShardMemory memory;
   private final List<Proposal> proposals = new ArrayList<>();
   private final CompletableFuture<Tombstones> caughtUp = new CompletableFuture<>();
   private @Nullable Consumer<ShardState> listener;
   private @Nullable Incarnation self;
   private long headAtStart;
-  private volatile ShardState state = ShardState.getDefaultInstance();
+  private ShardState state = ShardState.getDefaultInstance();
 
-  ShardView(
-      Loop loop,
-      AuthorityLink link,
-      AuthorityCalls calls,
-      FenceLog fences,
-      Barrier barrier,
-      long bootId) {
-    this.loop = loop;
-    this.link = link;
-    this.calls = calls;
-    this.fences = fences;
-    this.barrier = barrier;
-    this.bootId = bootId;
+  ShardView(Identity identity, Environment env, Wiring parts) {
+    loop = parts.loop;
+    link = env.link();
+    calls = parts.calls;
+    fences = parts.fences;
+    barrier = parts.barrier;
+    bootId = parts.bootId;
+    memory = new ShardMemory(loop, identity, env);
   }
 
   @Override
@@ -85,9 +82,14 @@ final class ShardView implements ShardChannel {
     return caughtUp.copy();
   }
 
-  /** The newest state that it has heard, with version 0 if there is none. Any thread may call. */
+  /** The newest state that it has heard, with version 0 if there is none. */
   ShardState state() {
     return state;
+  }
+
+  /** Any thread may call. */
+  KnownStates known() {
+    return memory.known();
   }
 
   /** The authority has started this incarnation, or taken it back after a recovery. */
@@ -114,6 +116,7 @@ final class ShardView implements ShardChannel {
     if (listener != null) {
       listener.accept(newer);
     }
+    memory.heard(newer);
     // A change to an older version has taken effect or never will, so its reply is not needed.
     List<Proposal> decided = proposals.stream().filter(this::decided).toList();
     proposals.removeAll(decided);

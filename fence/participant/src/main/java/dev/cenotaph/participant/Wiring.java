@@ -82,7 +82,7 @@ final class Wiring {
     contact = new Contact(loop, lease, settings.deadline());
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
     barrier = new Barrier(loop, link, fences, pacer, lease, node);
-    shard = new ShardView(loop, link, calls, fences, barrier, bootId);
+    shard = new ShardView(identity, env, this);
     relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
@@ -91,7 +91,7 @@ final class Wiring {
     } else {
       mirror = null;
     }
-    Witness witness = new Witness(loop, identity, env);
+    Witness witness = new Witness(loop, identity, env, bootId, node::condition);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum(), witness);
     SweepCounts counts =
         new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));

@@ -15,11 +15,11 @@ import dev.cenotaph.authority.rpc.NodeEvents;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
 import dev.cenotaph.authority.rpc.RemotePeer;
+import dev.cenotaph.authority.rpc.ShardsService;
 import dev.cenotaph.authority.rpc.TokensService;
 import dev.cenotaph.authority.rpc.WitnessService;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
-import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.storage.Folders;
@@ -35,7 +35,9 @@ import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
@@ -58,11 +60,13 @@ public final class AuthorityServer implements AutoCloseable {
     AuditMachine refusals = own(new AuditMachine(data.resolve("audit")));
     Replication replication = own(new Replication(config, fences, refusals));
 
+    Replica replica = new Replica(replication.fence(), fences);
+    Map<String, RemotePeer> peers = peers(config);
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
-            new Replica(replication.fence(), fences),
-            peers(config),
+            replica,
+            List.copyOf(peers.values()),
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
     Authority authority = logic.operations();
     AuditLog audit =
@@ -78,6 +82,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new WitnessService(logic.witnesses()),
                 new TokensService(
                     node, own(new ThreadLoop("token-list")), fences, authority.controls()),
+                new ShardsService(config.cluster(), own(new ThreadLoop("shard-map")), replica),
                 new SurvivorService(config, replication),
                 new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));
@@ -95,16 +100,18 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
                 .andThen(new BackupRoute(config, replication, audit))));
     StateMeters.bind(fences, node.meters());
+    ShardMeters.bind(fences, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
     replication.start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
   }
 
-  private List<Peer> peers(NodeConfig config) {
-    return config.cluster().authority().stream()
+  private Map<String, RemotePeer> peers(NodeConfig config) {
+    Map<String, RemotePeer> peers = new LinkedHashMap<>();
+    config.cluster().authority().stream()
         .filter(other -> !other.name().equals(config.name()))
-        .<Peer>map(other -> own(new RemotePeer(config, other)))
-        .toList();
+        .forEach(other -> peers.put(other.name(), own(new RemotePeer(config, other))));
+    return peers;
   }
 
   private <T extends AutoCloseable> T own(T part) {

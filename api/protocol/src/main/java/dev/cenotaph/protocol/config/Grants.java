@@ -64,10 +64,7 @@ public final class Grants {
 
   /** Why the grant is not valid on this node, or null if it is valid. */
   public @Nullable String limitOf(Grant grant) {
-    return store == null
-            || grant.role() != Role.WRITER
-            || grant.stores().isEmpty()
-            || grant.stores().contains(store)
+    return store == null || grant.mayUse(store)
         ? null
         : "This token is limited to the stores " + grant.stores();
   }

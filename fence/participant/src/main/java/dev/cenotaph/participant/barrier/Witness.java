@@ -2,6 +2,7 @@ package dev.cenotaph.participant.barrier;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Environment;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.calls.Worker;
@@ -11,6 +12,8 @@ import dev.cenotaph.protocol.v1.Mark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,8 @@ public final class Witness {
   private final Loop loop;
   private final AuthorityLink link;
   private final Identity identity;
+  private final long bootId;
+  private final Supplier<Condition> condition;
   private final Worker saver;
   private final MarkFiles files;
 
@@ -43,7 +48,10 @@ public final class Witness {
   private boolean saving;
   private boolean forgotten;
 
-  public Witness(Loop loop, Identity identity, Environment env) {
+  public Witness(
+      Loop loop, Identity identity, Environment env, long bootId, Supplier<Condition> condition) {
+    this.bootId = bootId;
+    this.condition = condition;
     this.loop = loop;
     this.identity = identity;
     link = env.link();
@@ -115,6 +123,8 @@ public final class Witness {
               .setClusterId(identity.clusterId())
               .setNode(identity.node())
               .setShard(identity.shard())
+              .setBootId(bootId)
+              .setCondition(condition.get().name().toLowerCase(Locale.ROOT))
               .setMark(shown)
               .setChallenge(challenge)
               .build();

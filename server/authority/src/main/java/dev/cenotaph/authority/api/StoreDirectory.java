@@ -1,12 +1,10 @@
 package dev.cenotaph.authority.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.StoreMaps;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.ClientOptions;
 import dev.cenotaph.client.StoreClient;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -22,11 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StoreDirectory implements AutoCloseable {
   private final NodeConfig config;
   private final Controls controls;
+  private final StoreMaps maps;
   private final Map<ClusterMap, CenotaphClient> clients = new ConcurrentHashMap<>();
 
   StoreDirectory(NodeConfig config, Controls controls) {
     this.config = config;
     this.controls = controls;
+    maps = new StoreMaps(config.cluster());
   }
 
   Optional<StoreSpec> spec(String store) {
@@ -49,13 +49,7 @@ final class StoreDirectory implements AutoCloseable {
     clients.values().forEach(CenotaphClient::close);
   }
 
-  private Optional<ClusterMap> mapOf(String store) {
-    if (config.cluster().stores().stream().anyMatch(spec -> spec.name().equals(store))) {
-      return Optional.of(config.cluster());
-    }
-    return controls
-        .peek(view -> view.controls().saved().getNewcomersOrDefault(store, ""))
-        .filter(json -> !json.isEmpty())
-        .map(json -> Json.parse(json.getBytes(UTF_8), ClusterMap.class));
+  Optional<ClusterMap> mapOf(String store) {
+    return controls.peek(view -> maps.of(view, store)).orElseGet(() -> maps.configured(store));
   }
 }

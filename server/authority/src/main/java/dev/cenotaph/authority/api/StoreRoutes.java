@@ -96,14 +96,7 @@ final class StoreRoutes {
   private void register(Context context) throws IOException {
     StoreJoin join = Bodies.read(context, StoreJoin.class);
     StoreSpec spec = join.spec();
-    for (NodeSpec node : join.nodes()) {
-      // This node will send its token there, and only TLS proves who is listening.
-      checkArgument(
-          config.tls() != null
-              || NodeConfig.isLoopback(HostAndPort.fromString(node.rpc()).getHost()),
-          "Without TLS every node is on loopback, and %s is not",
-          node.rpc());
-    }
+    checkReachable(config, join.nodes());
     if (spec.primary() != null) {
       checkArgument(
           stores.names().contains(spec.primary())
@@ -126,6 +119,17 @@ final class StoreRoutes {
             .build();
     Calls.await(authority.controls().register(spec, newcomer, Routes.caller(context).name()));
     Bodies.write(context.status(201), stores.find(spec.name()));
+  }
+
+  /** This node will send its token to these, and only TLS proves who is listening. */
+  static void checkReachable(NodeConfig config, List<NodeSpec> nodes) {
+    for (NodeSpec node : nodes) {
+      checkArgument(
+          config.tls() != null
+              || NodeConfig.isLoopback(HostAndPort.fromString(node.rpc()).getHost()),
+          "Without TLS every node is on loopback, and %s is not",
+          node.rpc());
+    }
   }
 
   private String named(Context context) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One store node's stream of barriers. While the node is not reading, no further request is taken
- * and only the latest notice is kept. Notices come from another thread than requests.
+ * and its notices are merged into one. Notices come from another thread than requests.
  */
 final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
   private static final int MAX_COPIES = 10_000;
@@ -67,7 +67,7 @@ final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
   }
 
   private synchronized void offer(BarrierReply latest) {
-    notice = latest;
+    notice = notice == null ? latest : notice.toBuilder().mergeFrom(latest).build();
     resume();
   }
 

@@ -13,6 +13,8 @@ import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import io.grpc.Status;
@@ -53,6 +55,13 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
     requireSelf(Callers.require(Role.NODE), receipt.getFrom().getNode());
     requireShards(receipt.getFrom().getShards());
     Replies.send(node.participants().confirm(receipt), reply);
+  }
+
+  @Override
+  public void changeShard(ShardChangeRequest request, StreamObserver<ShardChangeReply> reply) {
+    requireSelf(Callers.require(Role.NODE), request.getFrom().getNode());
+    requireShards(request.getFrom().getShards());
+    Replies.send(node.participants().changeShard(request), reply);
   }
 
   @Override

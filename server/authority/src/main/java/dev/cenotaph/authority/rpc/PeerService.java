@@ -4,6 +4,8 @@ import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
+import dev.cenotaph.authority.rpc.v1.Sightings;
+import dev.cenotaph.authority.rpc.v1.SightingsRequest;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -21,6 +23,13 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
   public void cleared(ClearedRequest request, StreamObserver<ClearedReply> reply) {
     Callers.require(Role.NODE);
     reply.onNext(ClearedReply.newBuilder().setCleared(node.witnesses().cleared()).build());
+    reply.onCompleted();
+  }
+
+  @Override
+  public void sighted(SightingsRequest request, StreamObserver<Sightings> reply) {
+    Callers.require(Role.NODE);
+    reply.onNext(node.sightings());
     reply.onCompleted();
   }
 

@@ -4,6 +4,8 @@ import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
+import dev.cenotaph.authority.rpc.v1.Sightings;
+import dev.cenotaph.authority.rpc.v1.SightingsRequest;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** Another authority node, over gRPC. */
 public final class RemotePeer implements Peer, AutoCloseable {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
+  private static final Duration SIGHTINGS_DEADLINE = Duration.ofSeconds(1);
 
   private final ManagedChannel channel;
 
@@ -39,6 +42,13 @@ public final class RemotePeer implements Peer, AutoCloseable {
     return UnaryCalls.call(
             channel, PeerGrpc.getClearedMethod(), ClearedRequest.getDefaultInstance(), DEADLINE)
         .thenApply(ClearedReply::getCleared);
+  }
+
+  /** Fails soon if the node is down, since a person waits for the answer. */
+  public CompletableFuture<Sightings> sightings() {
+    channel.resetConnectBackoff();
+    SightingsRequest request = SightingsRequest.getDefaultInstance();
+    return UnaryCalls.call(channel, PeerGrpc.getSightedMethod(), request, SIGHTINGS_DEADLINE);
   }
 
   @Override

@@ -73,7 +73,7 @@ final class Access {
       case ERASE ->
           outcome.getErased().getResultsList().stream()
               .anyMatch(result -> result.getHeldRequest() != 0);
-      case CONTROL, REGISTER, RETIRE, PURGE -> true;
+      case CONTROL, REGISTER, ADD_COPIES, RETIRE, PURGE -> true;
       default -> false;
     };
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class AuthorityNode {
   public record Loops(Loop changes, Loop reads) {}
 
   private final Majority majority;
+  private final Presence presence;
   private final Barriers barriers;
   private final Witnesses witnesses;
   private final Participants participants;
@@ -28,9 +30,10 @@ public final class AuthorityNode {
     Proposer proposer =
         new Proposer(loops.changes, replica.group(), revision -> majority.once(revision, true));
     Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
-    barriers = new Barriers(loops.changes, replica, leases, majority::refresh);
+    presence = new Presence(loops.changes);
+    barriers = new Barriers(loops.changes, replica, leases, presence, majority::refresh);
     Clearance clearance = new Clearance(loops.changes, replica, peers);
-    witnesses = new Witnesses(loops.changes, replica, clearance, cluster.id());
+    witnesses = new Witnesses(loops.changes, replica, clearance, presence, cluster.id());
     Access access =
         new Access(
             loops.reads,
@@ -65,6 +68,14 @@ public final class AuthorityNode {
 
   public Witnesses witnesses() {
     return witnesses;
+  }
+
+  /** What this process has heard from the store nodes. */
+  public Sightings sightings() {
+    return Sightings.newBuilder()
+        .setReady(operations.ready())
+        .addAllCopies(presence.sightings())
+        .build();
   }
 
   public Barriers barriers() {

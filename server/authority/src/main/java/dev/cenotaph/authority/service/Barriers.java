@@ -3,12 +3,14 @@ package dev.cenotaph.authority.service;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.state.CopyId;
+import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +21,7 @@ import java.util.function.Predicate;
 
 /**
  * Answers barriers on the caller's thread, from applied state alone, and tells store nodes when the
- * fence log gains an entry for them. Any thread may call.
+ * fence log gains an entry for them or their shard changes. Any thread may call.
  */
 public final class Barriers {
   /** About a megabyte at most, and short enough to build on a network thread. */
@@ -38,10 +40,13 @@ public final class Barriers {
   private final Leases leases;
   private final Runnable reported;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final Presence presence;
   private long announced;
+  private ShardBook announcedShards = ShardBook.EMPTY;
 
   /** {@code reported} is run on the loop when a report may free an acknowledgement. */
-  Barriers(Loop loop, Replica replica, Leases leases, Runnable reported) {
+  Barriers(Loop loop, Replica replica, Leases leases, Presence presence, Runnable reported) {
+    this.presence = presence;
     this.loop = loop;
     this.leases = leases;
     this.reported = Replica.coalesced(loop, reported);
@@ -80,6 +85,7 @@ public final class Barriers {
   /** Notifies store nodes of new fences. Call it only on the loop. */
   void announce() {
     loop.checkOnLoop();
+    replica.read(View::shards).ifPresent(this::announceShards);
     long position = replica.read(View::position).orElse(0L);
     if (position > announced) {
       Predicate<CopyId> concerned = replica.read(this::concerned).orElse(copy -> true);
@@ -89,6 +95,20 @@ public final class Barriers {
         if (concerned.test(listener.copy)) {
           listener.notices.accept(notice);
         }
+      }
+    }
+  }
+
+  private void announceShards(ShardBook now) {
+    ShardBook before = announcedShards;
+    announcedShards = now;
+    if (now.equals(before)) {
+      return;
+    }
+    BarrierReply notice = BarrierReply.newBuilder().setShardsChanged(true).build();
+    for (Listener listener : listeners) {
+      if (now.state(listener.copy).getVersion() > before.state(listener.copy).getVersion()) {
+        listener.notices.accept(notice);
       }
     }
   }
@@ -105,7 +125,7 @@ public final class Barriers {
     return copy -> owners.contains(copy) || view.longestLeasesMs().containsKey(copy.name());
   }
 
-  private static BarrierReply reply(View view, BarrierRequest request) {
+  private BarrierReply reply(View view, BarrierRequest request) {
     Standing standing = view.standing(request.getFrom());
     if (standing == Standing.UNREGISTERED) {
       // A retired store has no need to know who is erased.
@@ -118,6 +138,14 @@ public final class Barriers {
     Directives directives = view.directives(request.getFrom().getNode());
     if (directives.getVersion() > request.getDirectivesVersion()) {
       reply.setDirectives(directives);
+    }
+    CopyId copy = CopyId.of(request.getFrom());
+    ShardState shard = view.shards().state(copy);
+    if (shard.getVersion() > request.getShardVersion()) {
+      reply.setShard(shard);
+    }
+    if (standing == Standing.CURRENT && view.bootId(copy) != 0) {
+      presence.asked(copy);
     }
     if (view.roster() > request.getRoster()) {
       reply.addAllStoresInService(view.storesInService());

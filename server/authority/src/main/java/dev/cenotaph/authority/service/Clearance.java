@@ -103,13 +103,14 @@ final class Clearance {
   }
 
   /**
-   * Whether the change could do permanent harm if a hold, cancellation, lapse or revocation had
-   * been lost.
+   * Whether the change could do permanent harm if a hold, cancellation, lapse, revocation or
+   * takeover had been lost.
    */
   private static boolean reliesOnHistory(Change change) {
     Control control = change.getControl();
     return change.hasErase()
         || change.hasReopen()
+        || change.hasChangeShard()
         || control.hasLift()
         || control.hasExpire()
         || control.hasCreateToken();

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -61,6 +62,13 @@ public final class Controls {
     Change.Builder change = Bootstrap.registration(store, by).toBuilder();
     change.getRegisterBuilder().setNewcomer(newcomer);
     return access.acknowledge(change.build()).thenAccept(outcome -> {});
+  }
+
+  /** Registers the copies that a store lacks, and answers once the audit log shows them. */
+  public CompletableFuture<Void> raise(StoreSpec store, Newcomer nodes, String by) {
+    Change change =
+        Change.newBuilder().setBy(by).setAddCopies(Placement.of(store).setNewcomer(nodes)).build();
+    return access.acknowledge(change).thenCompose(this::onceAudited).thenAccept(outcome -> {});
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {

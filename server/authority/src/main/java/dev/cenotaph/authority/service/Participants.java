@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -11,6 +12,9 @@ import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.ShardChange;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
  * Whoever calls has made sure that the node speaks as itself.
  */
 public final class Participants {
+  private static final int MAX_REASON_CHARS = 1000;
+
   private final Access access;
   private final String clusterId;
 
@@ -51,6 +57,24 @@ public final class Participants {
     return access
         .commit(Change.newBuilder().setReceipt(receipt).build())
         .thenApply(Outcome::getConfirmed);
+  }
+
+  /** Answers at the commit, since a shard's state reveals no fence. */
+  public CompletableFuture<ShardChangeReply> changeShard(ShardChangeRequest request) {
+    ShardChangeRequest.Builder bounded = request.toBuilder();
+    ShardChange change = request.getChange();
+    checkArgument(
+        change.getKindCase() != ShardChange.KindCase.KIND_NOT_SET,
+        "A change of a shard is of a kind that this release does not know");
+    if (change.hasStoppedBecause()) {
+      checkArgument(!change.getStoppedBecause().isEmpty(), "A shard stops for a reason");
+      bounded
+          .getChangeBuilder()
+          .setStoppedBecause(Ascii.truncate(change.getStoppedBecause(), MAX_REASON_CHARS, "..."));
+    }
+    return access
+        .commit(Change.newBuilder().setChangeShard(bounded).build())
+        .thenApply(Outcome::getShard);
   }
 
   public CompletableFuture<LogHead> head() {

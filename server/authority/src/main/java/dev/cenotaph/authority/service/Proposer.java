@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits changes through the fence group. A change goes at once if there is room in flight, and
  * otherwise shares a command with others that arrived meanwhile. Erasures queue apart from the
- * rest, so that a node's start or receipt passes a flood of them.
+ * rest, so that a node's start or receipt passes a flood of them. Changes of shards pass both, and
+ * have a place in flight of their own, because writes wait for them.
  */
 final class Proposer {
   private static final int COMMANDS_IN_FLIGHT = 2;
@@ -42,6 +43,7 @@ final class Proposer {
   private static final int ERASURE_BYTES_IN_FLIGHT = 160 << 10;
 
   private static final int OTHER_BYTES_IN_FLIGHT = 2 << 20;
+  private static final int SHARD_BYTES_IN_FLIGHT = 1 << 20;
 
   /** Charged on top of a change's encoded size, for the objects that hold it. */
   private static final int OVERHEAD_BYTES = 256;
@@ -59,6 +61,7 @@ final class Proposer {
   private final LongFunction<CompletableFuture<?>> applied;
   private final Lane erasures = new Lane("erasures", ERASURE_BYTES_IN_FLIGHT);
   private final Lane others = new Lane("changes", OTHER_BYTES_IN_FLIGHT);
+  private final Lane shards = new Lane("changes of shards", SHARD_BYTES_IN_FLIGHT);
   private final RandomGenerator markIds;
   private int inFlight;
 
@@ -79,19 +82,26 @@ final class Proposer {
   }
 
   private Lane laneOf(Change change) {
-    return change.hasErase() ? erasures : others;
+    return switch (change.getKindCase()) {
+      case ERASE -> erasures;
+      case CHANGE_SHARD -> shards;
+      default -> others;
+    };
   }
 
   private void send() {
     loop.checkOnLoop();
     others.dropStale();
     erasures.dropStale();
-    if (inFlight == COMMANDS_IN_FLIGHT) {
-      return;
-    }
+    shards.dropStale();
     List<Proposal> batch = new ArrayList<>();
-    others.fill(batch);
-    erasures.fill(batch);
+    if (inFlight <= COMMANDS_IN_FLIGHT) {
+      shards.fill(batch);
+    }
+    if (batch.isEmpty() && inFlight < COMMANDS_IN_FLIGHT) {
+      others.fill(batch);
+      erasures.fill(batch);
+    }
     if (batch.isEmpty()) {
       return;
     }
@@ -109,6 +119,7 @@ final class Proposer {
 
   private void finish(List<Proposal> batch, ByteString encoded, @Nullable Throwable failure) {
     inFlight--;
+    shards.release(batch);
     others.release(batch);
     if (failure != null) {
       erasures.release(batch);

@@ -14,12 +14,12 @@ public record Replica(Group group, StateSource state) {
    * Reads the state, or gives empty if this node has not caught up. Until then its disk may be old,
    * so its state cannot be trusted.
    */
-  <T> Optional<T> read(Function<View, T> reader) {
+  public <T> Optional<T> read(Function<View, T> reader) {
     return group.caughtUp() ? state.read(reader) : Optional.empty();
   }
 
   /** Runs a task on a loop after the state changes, once for any number of changes. */
-  void watch(Loop loop, Runnable task) {
+  public void watch(Loop loop, Runnable task) {
     state.watch(coalesced(loop, task));
   }
 

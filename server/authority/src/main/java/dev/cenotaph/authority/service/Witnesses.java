@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+  private static final Pattern CONDITION = Pattern.compile("[a-z_]{0,32}");
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** A node that has not called for this long is down. */
@@ -50,8 +53,8 @@ public final class Witnesses {
     long holds;
     long silentAt;
 
-    /** By the shard of the copy that calls. */
-    final Map<Integer, Call> open = new TreeMap<>();
+    /** By the caller's boot id, since a node's copies and its standby each keep a call open. */
+    final Map<Long, Call> open = new TreeMap<>();
   }
 
   private record Call(Mark shown, CompletableFuture<AttestReply> reply) {}
@@ -59,6 +62,7 @@ public final class Witnesses {
   private final Loop loop;
   private final Replica replica;
   private final Clearance clearance;
+  private final Presence presence;
   private final String clusterId;
   private final long challenge;
   private final Runnable settleSoon;
@@ -68,7 +72,8 @@ public final class Witnesses {
   private long contactDueAt;
   private boolean pacing;
 
-  Witnesses(Loop loop, Replica replica, Clearance clearance, String clusterId) {
+  Witnesses(Loop loop, Replica replica, Clearance clearance, Presence presence, String clusterId) {
+    this.presence = presence;
     this.loop = loop;
     this.replica = replica;
     this.clearance = clearance;
@@ -98,6 +103,7 @@ public final class Witnesses {
   /** Any thread may call, having made sure that the node speaks as itself. */
   public CompletableFuture<AttestReply> attest(Attestation request) {
     checkArgument(request.getMark().getNumber() >= 0, "A mark's number is out of range");
+    checkArgument(CONDITION.matcher(request.getCondition()).matches(), "A condition is one word");
     return CompletableFuture.supplyAsync(() -> judge(request), loop).thenCompose(reply -> reply);
   }
 
@@ -115,11 +121,12 @@ public final class Witnesses {
     if (ready == null || view == null) {
       throw new UnavailableException("This authority node is not ready");
     }
-    Incarnation from =
-        Incarnation.newBuilder().setNode(request.getNode()).setShard(request.getShard()).build();
+    CopyId copy = CopyId.of(request);
+    Incarnation from = Incarnation.newBuilder().setNode(copy.node()).setShard(copy.shard()).build();
     if (!request.getClusterId().equals(clusterId) || view.standing(from) == Standing.UNREGISTERED) {
       throw new ConflictException(request.getNode() + " is not in service in this cluster");
     }
+    presence.attested(request);
     Mark mark = request.getMark();
     if (replica.read(now -> now.controls().remembers(mark)).orElse(false)) {
       return remembered(request);
@@ -133,7 +140,8 @@ public final class Witnesses {
   private CompletableFuture<AttestReply> remembered(Attestation request) {
     Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node());
     Call call = new Call(request.getMark(), new CompletableFuture<>());
-    Call earlier = node.open.put(request.getShard(), call);
+    node.open.values().removeIf(old -> old.reply.isDone());
+    Call earlier = node.open.put(request.getBootId(), call);
     if (earlier != null) {
       answer(earlier);
     }

@@ -149,7 +149,14 @@ final class ControlLedger {
    * configuration goes by that instead.
    */
   void registered(Register request, Intent intent) {
-    if (request.hasNewcomer() && !newcomers.containsKey(request.getStore())) {
+    if (!newcomers.containsKey(request.getStore())) {
+      described(request, intent);
+    }
+  }
+
+  /** Takes in a store's addresses, and the tokens of its new nodes, if the request has them. */
+  void described(Register request, Intent intent) {
+    if (request.hasNewcomer()) {
       newcomers.put(request.getStore(), request.getNewcomer().getMapJson());
       tokens.add(request.getNewcomer().getNodeTokensList(), intent, host.revise.getAsLong());
       view = null;

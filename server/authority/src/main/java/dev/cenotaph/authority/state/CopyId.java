@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import com.google.common.primitives.Ints;
 import dev.cenotaph.authority.state.v1.Alert;
+import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.Objects;
@@ -19,6 +20,10 @@ public record CopyId(String node, int shard) {
   }
 
   public static CopyId of(StartRequest request) {
+    return of(request.getNode(), request.hasShard(), request.getShard());
+  }
+
+  public static CopyId of(Attestation request) {
     return of(request.getNode(), request.hasShard(), request.getShard());
   }
 

@@ -23,9 +23,12 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecheckOrder;
+import dev.cenotaph.protocol.v1.ShardChangeReply;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -53,6 +56,7 @@ public final class FenceState {
   private final ProgressTable records;
   private final NodeLedger nodes;
   private final CopyLedger copies;
+  private final ShardLedger shards;
   private final InspectionLedger inspections;
   private final DirectiveLedger orders;
   private final CustodyLedger custody;
@@ -92,6 +96,8 @@ public final class FenceState {
     inspections = new InspectionLedger(records, log, orders, controls);
     nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());
     copies = new CopyLedger(nodes, custody, controls, this::stamp);
+    shards = new ShardLedger(summary.getShardsMap());
+    shards.follow(registry, epoch);
     view = newView();
   }
 
@@ -112,6 +118,7 @@ public final class FenceState {
         .setControls(controls.view().toMessage())
         .setRecovered(epoch.began())
         .addAllStores(registry.stores())
+        .putAllShards(shards.book().stores())
         .addAllNodes(nodes.states().stream().map(NodeState::toMessage).toList())
         .build();
   }
@@ -126,6 +133,7 @@ public final class FenceState {
           apply(
               change,
               Intent.newBuilder().setBy(change.getBy()).setAtMs(command.getAtMs()).build()));
+      shards.follow(registry, epoch);
     }
     long mark = controls.mark(command.getMarkId());
     view = newView();
@@ -147,6 +155,7 @@ public final class FenceState {
               .setConfirmed(
                   ReceiptReply.newBuilder()
                       .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
+      case CHANGE_SHARD -> Outcome.newBuilder().setShard(changeShard(change.getChangeShard()));
       case REGISTER -> register(change.getRegister(), intent);
       case ADD_COPIES -> addCopies(change.getAddCopies(), intent);
       case RETIRE -> retire(change.getRetire(), intent);
@@ -208,28 +217,50 @@ public final class FenceState {
       if (!store.equals(member.store())) {
         registry = registry.with(store);
         member = Objects.requireNonNull(registry.member(member.id()));
+        shards.follow(registry, epoch);
       }
     }
     return nodes
         .start(member, request, atMs, () -> revision++)
         .setHead(log.head())
         .setEra(epoch.number())
+        .setShard(shards.book().state(member.id()))
         .setRegisteredAt(Math.max(member.registered().getPosition(), epoch.position()));
   }
 
-  private Standing confirm(Receipt receipt, long atMs) {
-    Member member = registry.member(CopyId.of(receipt.getFrom()));
+  private Standing standing(Incarnation from) {
+    Member member = registry.member(CopyId.of(from));
     if (member == null || member.store().hasRetired()) {
       return Standing.UNREGISTERED;
     }
-    if (epoch.follows(receipt.getFrom())) {
+    if (epoch.follows(from)) {
       return Standing.RECOVERED;
     }
-    if (Registry.disagrees(member.store(), receipt.getFrom().getShards())) {
+    if (Registry.disagrees(member.store(), from.getShards())) {
       return Standing.MISCONFIGURED;
     }
-    List<Member> shard = registry.copiesOf(member.store()).counted(member.shard());
-    return nodes.confirm(member, shard, receipt, atMs, revision);
+    long newest = nodes.get(member).incarnation();
+    return newest == 0 || from.getNumber() != newest ? Standing.SUPERSEDED : Standing.CURRENT;
+  }
+
+  private Standing confirm(Receipt receipt, long atMs) {
+    Standing standing = standing(receipt.getFrom());
+    if (standing == Standing.CURRENT) {
+      Member member = Objects.requireNonNull(registry.member(CopyId.of(receipt.getFrom())));
+      List<Member> shard = registry.copiesOf(member.store()).counted(member.shard());
+      nodes.confirm(member, shard, receipt, atMs, revision);
+    }
+    return standing;
+  }
+
+  private ShardChangeReply.Builder changeShard(ShardChangeRequest request) {
+    ShardChangeReply.Builder reply =
+        ShardChangeReply.newBuilder().setStanding(standing(request.getFrom()));
+    if (reply.getStanding() == Standing.CURRENT) {
+      Member member = Objects.requireNonNull(registry.member(CopyId.of(request.getFrom())));
+      reply.setState(shards.change(member, nodes.get(member).bootId(), request.getChange()));
+    }
+    return reply;
   }
 
   private Outcome.Builder register(Register request, Intent intent) {
@@ -266,7 +297,15 @@ public final class FenceState {
           "No store in service is named %s and has %d shards"
               .formatted(request.getStore(), request.getShards()));
     }
-    registry = registry.with(copies.add(registry.copiesOf(known), request.getPlacesList(), intent));
+    CopyRaise raise = new CopyRaise(registry.copiesOf(known), request);
+    Optional<String> obstacle = raise.obstacle(controls.view().saved().getTokenList());
+    if (obstacle.isPresent()) {
+      return conflict(obstacle.get());
+    }
+    if (raise.addsCopies()) {
+      registry = registry.with(copies.add(raise.copies(), request.getPlacesList(), intent));
+      controls.described(request, intent);
+    }
     return Outcome.newBuilder();
   }
 
@@ -340,6 +379,7 @@ public final class FenceState {
     epoch = new RecoveryEpoch(stamp(intent));
     controls.recovered(intent, revision);
     nodes.recovered(recover, registry, intent.getAtMs());
+    shards.recovered(recover.getKnownShardsList(), revision);
     return Outcome.newBuilder();
   }
 
@@ -360,7 +400,8 @@ public final class FenceState {
         orders.byStore(),
         custody.lapses(),
         epoch,
-        controls.view());
+        controls.view(),
+        shards.book());
   }
 
   static Fence fence(String subject, long generation) {

@@ -103,11 +103,9 @@ final class NodeLedger {
         .setCustody(node.kept().record());
   }
 
-  Standing confirm(Member member, List<Member> shard, Receipt receipt, long atMs, long revision) {
+  /** For a receipt from the copy's current incarnation. */
+  void confirm(Member member, List<Member> shard, Receipt receipt, long atMs, long revision) {
     NodeState node = nodes.get(member.number());
-    if (node.incarnation() == 0 || receipt.getFrom().getNumber() != node.incarnation()) {
-      return Standing.SUPERSEDED;
-    }
     if (member.writtenOff()) {
       nodes.set(member.number(), CustodyLedger.afterWriteOff(node, receipt.getObservationsList()));
     } else if (receipt.getSequence() > node.sequence()) {
@@ -143,7 +141,6 @@ final class NodeLedger {
       alerts.reported(member, node, receipt.getReportsList(), atMs);
       nodes.set(member.number(), node);
     }
-    return Standing.CURRENT;
   }
 
   /** A recovery may have lost the reports of every erasure that it has put in doubt. */

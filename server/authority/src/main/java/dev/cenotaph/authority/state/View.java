@@ -46,6 +46,7 @@ public final class View {
   private final long lapses;
   private final RecoveryEpoch epoch;
   private final ControlView controls;
+  private final ShardBook shards;
   private final Supplier<Long> roster = Suppliers.memoize(this::countRoster);
 
   View(
@@ -56,7 +57,9 @@ public final class View {
       Map<String, Directives> directives,
       long lapses,
       RecoveryEpoch epoch,
-      ControlView controls) {
+      ControlView controls,
+      ShardBook shards) {
+    this.shards = shards;
     this.controls = controls;
     this.epoch = epoch;
     this.directives = directives;
@@ -78,6 +81,16 @@ public final class View {
 
   public ControlView controls() {
     return controls;
+  }
+
+  public ShardBook shards() {
+    return shards;
+  }
+
+  /** Of the copy's current incarnation, or 0. */
+  public long bootId(CopyId copy) {
+    Member member = completion.registry().member(copy);
+    return member == null ? 0 : completion.nodes().get(member.number()).bootId();
   }
 
   public Catalog catalog() {

@@ -85,7 +85,7 @@ public final class SimLink implements AuthorityLink {
 
   @Override
   public CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request) {
-    return new java.util.concurrent.CompletableFuture<>();
+    return call(member, to -> to.node().participants().changeShard(request));
   }
 
   @Override

@@ -1,0 +1,32 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
+import java.util.Optional;
+
+/** A request to give a store more copies. Repeating one that has been applied changes nothing. */
+record CopyRaise(StoreCopies copies, Register request) {
+  boolean addsCopies() {
+    return request.getPlacesCount() > copies.present().size();
+  }
+
+  /** Why it must be refused. */
+  Optional<String> obstacle(TokenList listed) {
+    if (!copies.present().stream()
+        .allMatch(member -> request.getPlacesList().contains(member.copy().getPlace()))) {
+      return Optional.of(
+          "The copies of %s are already laid out on another number of nodes"
+              .formatted(request.getStore()));
+    }
+    for (Token token : request.getNewcomer().getNodeTokensList()) {
+      for (Token other : listed.getTokensList()) {
+        if (other.getName().equals(token.getName())
+            && (addsCopies() || !other.getSha256().equals(token.getSha256()))) {
+          return Optional.of("Another token is already named " + token.getName());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.cenotaph.authority.state;
+
+import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.SavedShards;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardChange;
+import dev.cenotaph.protocol.v1.ShardState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each shard's {@link ShardState}, and applies the copies' changes to it by compare-and-set.
+ * It detects no failure and chooses no primary: the copies do that among themselves.
+ */
+final class ShardLedger {
+  private ShardBook book;
+  private @Nullable Registry followed;
+
+  ShardLedger(Map<String, SavedShards> saved) {
+    book = new ShardBook(ImmutableSortedMap.copyOf(saved));
+  }
+
+  ShardBook book() {
+    return book;
+  }
+
+  /**
+   * Gives each shard the copies that the registry has for it. That also makes the states of a new
+   * store, and of every store in a snapshot of 0.1.0.
+   */
+  void follow(Registry registry, RecoveryEpoch era) {
+    if (registry == followed) {
+      return;
+    }
+    followed = registry;
+    Map<String, SavedShards> stores = new TreeMap<>();
+    for (Registration store : registry.active().toList()) {
+      SavedShards old = book.entry(store.getStore());
+      SavedShards.Builder entry = old.toBuilder();
+      for (int shard = 0; shard < store.getShards(); shard++) {
+        List<CopyPlace> places =
+            registry.copiesOf(store).present(shard).stream().map(ShardLedger::place).toList();
+        if (shard == entry.getStatesCount()) {
+          entry.addStates(initial(shard, places).setVersion(era.number() + 1));
+        } else if (!places.equals(old.getStates(shard).getCopiesList())) {
+          entry.setStates(shard, next(old.getStates(shard)).clearCopies().addAllCopies(places));
+        }
+      }
+      SavedShards now = entry.build();
+      stores.put(store.getStore(), now.equals(old) ? old : now);
+    }
+    book = new ShardBook(ImmutableSortedMap.copyOf(stores));
+  }
+
+  /**
+   * Applies the change if it is allowed, and gives the state that results.
+   *
+   * @param bootId of the caller, which is the copy's current incarnation
+   */
+  ShardState change(Member caller, long bootId, ShardChange change) {
+    ShardState old = book.state(caller.id());
+    if (change.getVersion() != old.getVersion() || caller.writtenOff()) {
+      return old;
+    }
+    CopyProcess self = CopyProcess.newBuilder().setNode(caller.name()).setBootId(bootId).build();
+    Optional<ShardState.Builder> changed =
+        switch (change.getKindCase()) {
+          case CLAIM -> claim(old, self, change.getClaim().getBy());
+          case IN_SYNC -> accept(old, self, change.getInSync().getMembersList());
+          case STOPPED_BECAUSE ->
+              Optional.of(next(old).clearPrimary().setStoppedBecause(change.getStoppedBecause()));
+          case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
+        };
+    changed.ifPresent(state -> put(caller.store().getStore(), old, state.build()));
+    return book.state(caller.id());
+  }
+
+  /** Rebuilds every state, above {@code number}, from those that the survivors know. */
+  void recovered(List<ShardState> known, long number) {
+    ShardRecovery recovery = new ShardRecovery(known, number);
+    book.stores()
+        .forEach(
+            (store, old) -> {
+              SavedShards.Builder entry = old.toBuilder().clearStates();
+              old.getStatesList().forEach(state -> entry.addStates(recovery.rebuild(state)));
+              book = book.with(store, entry.build());
+            });
+  }
+
+  private static Optional<ShardState.Builder> claim(
+      ShardState old, CopyProcess caller, CopyProcess by) {
+    return sameProcess(by, caller)
+        ? Optional.of(next(old).setEpoch(old.getEpoch() + 1).setClaimant(by).clearPrimary())
+        : Optional.empty();
+  }
+
+  private static Optional<ShardState.Builder> accept(
+      ShardState old, CopyProcess caller, List<CopyProcess> members) {
+    Set<String> unused = new HashSet<>();
+    old.getCopiesList().forEach(place -> unused.add(place.getNode()));
+    if (!sameProcess(old.getClaimant(), caller)
+        || members.isEmpty()
+        || !sameProcess(members.get(0), caller)
+        || !members.stream().allMatch(member -> unused.remove(member.getNode()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        next(old)
+            .setPrimary(caller.getNode())
+            .clearInSync()
+            .addAllInSync(members)
+            .clearAnyPair()
+            .clearStoppedBecause());
+  }
+
+  private void put(String store, ShardState old, ShardState now) {
+    SavedShards.Builder entry = book.entry(store).toBuilder().setStates(now.getShard(), now);
+    if (old.getInSyncCount() > 0
+        && !old.getInSync(0).getNode().equals(now.getInSync(0).getNode())) {
+      entry.setTakeovers(entry.getTakeovers() + 1);
+    }
+    book = book.with(store, entry.build());
+  }
+
+  private static ShardState.Builder initial(int shard, List<CopyPlace> places) {
+    ShardState.Builder state = ShardState.newBuilder().setShard(shard).addAllCopies(places);
+    if (places.size() == 1) {
+      String node = places.get(0).getNode();
+      state.setPrimary(node).addInSync(CopyProcess.newBuilder().setNode(node));
+    }
+    return state;
+  }
+
+  private static ShardState.Builder next(ShardState old) {
+    return old.toBuilder().setVersion(old.getVersion() + 1);
+  }
+
+  private static CopyPlace place(Member member) {
+    return CopyPlace.newBuilder().setNode(member.name()).setWrittenOff(member.writtenOff()).build();
+  }
+
+  private static boolean sameProcess(CopyProcess one, CopyProcess other) {
+    return one.getNode().equals(other.getNode()) && one.getBootId() == other.getBootId();
+  }
+}
