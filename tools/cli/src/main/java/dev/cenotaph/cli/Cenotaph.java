@@ -14,8 +14,10 @@ import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
 import dev.cenotaph.cli.controls.HoldCommands;
+import dev.cenotaph.cli.controls.NodesCommand;
 import dev.cenotaph.cli.controls.OtherSubjectCommand;
 import dev.cenotaph.cli.controls.RetryCommand;
+import dev.cenotaph.cli.controls.ShardsCommand;
 import dev.cenotaph.cli.controls.StoreCommands;
 import dev.cenotaph.cli.controls.TokenCommands;
 import dev.cenotaph.cli.controls.WebhookCommands;
@@ -92,6 +94,8 @@ public final class Cenotaph {
           RetryCommand.class,
           OtherSubjectCommand.class,
           AlertsCommand.class,
+          NodesCommand.class,
+          ShardsCommand.class,
           HoldCommands.class,
           StoreCommands.class,
           TokenCommands.class,

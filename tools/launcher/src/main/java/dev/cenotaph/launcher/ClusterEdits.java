@@ -8,23 +8,22 @@ import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreJoin;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** Adds a store to, or takes one from, the files of a cluster that exists. */
+/** Adds stores and copies to, or takes a store from, the files of a cluster that exists. */
 public final class ClusterEdits {
   private ClusterEdits() {}
 
@@ -35,43 +34,22 @@ public final class ClusterEdits {
   public static void addStore(Layout layout, StoreSpec store) throws IOException {
     Topology old = layout.topology();
     List<StoreSpec> stores = append(old.stores(), List.of(store));
-    grow(layout, new Topology(old.authorityNodes(), stores, old.standbys()));
+    Growth.prepare(layout, new Topology(old.authorityNodes(), stores, old.standbys())).commit();
   }
 
   /** Likewise lays out a second agent for each shard of an external store that has only one. */
   public static void addStandby(Layout layout, String store) throws IOException {
     Topology old = layout.topology();
     Set<String> standbys = Sets.union(old.standbys(), Set.of(store));
-    grow(layout, new Topology(old.authorityNodes(), old.stores(), standbys));
+    Growth.prepare(layout, new Topology(old.authorityNodes(), old.stores(), standbys)).commit();
   }
 
-  private static void grow(Layout layout, Topology topology) throws IOException {
-    ClusterMap old = layout.cluster().map();
-    checkArgument(
-        layout.cluster().caPem() == null,
-        "Add the store to the topology, and run \"cenotaph init\" again first");
-
-    List<NodeSpec> added = new ArrayList<>();
-    int port =
-        old.nodes().stream()
-            .mapToInt(node -> URI.create(node.http()).getPort() + PlannedNode.of(node).ports())
-            .max()
-            .orElseThrow();
-    for (PlannedNode node : topology.places()) {
-      if (!layout.nodes().contains(node.name())) {
-        while (Ports.firstTaken(port, node.ports()).isPresent()) {
-          checkArgument(++port < Ports.HIGHEST, "No port is free above the cluster's");
-        }
-        added.add(node.at("http", Ports.LOOPBACK, Ports.LOOPBACK, port, layout.dir()));
-        port += node.ports();
-      }
-    }
-    ClusterMap map = new ClusterMap(old.id(), topology.stores(), append(old.nodes(), added));
-    Map<String, String> tokens = new LinkedHashMap<>();
-    old.nodes()
-        .forEach(node -> tokens.putIfAbsent(node.identity(), layout.config(node.name()).token()));
-    added.forEach(node -> tokens.putIfAbsent(node.identity(), Grant.newToken()));
-    rewrite(layout, map, tokens);
+  /** Lays out the nodes that a store with one copy needs to become {@code raised}. */
+  public static Growth prepareCopies(Layout layout, StoreSpec raised) throws IOException {
+    layout.cluster().map().store(raised.name()).checkRaisedTo(raised);
+    return Growth.prepare(
+        layout,
+        layout.topology().changing(store -> store.name().equals(raised.name()) ? raised : store));
   }
 
   /** Takes a retired store out of a cluster on this machine. Its nodes' folders stay. */
@@ -82,25 +60,36 @@ public final class ClusterEdits {
             old.id(),
             old.stores().stream().filter(spec -> !spec.name().equals(store)).toList(),
             old.nodes().stream().filter(node -> !store.equals(node.store())).toList());
+    writerOf(layout, map, nodeTokens(layout, map)).write();
+  }
+
+  static Map<String, String> nodeTokens(Layout layout, ClusterMap map) {
     Map<String, String> tokens = new LinkedHashMap<>();
     map.nodes()
         .forEach(node -> tokens.putIfAbsent(node.identity(), layout.config(node.name()).token()));
-    rewrite(layout, map, tokens);
+    return tokens;
   }
 
   /** What to tell the authority of a store that the folder's files already have. */
   public static StoreJoin joinOf(Path dir, String store) throws IOException {
-    ClusterMap map = Layout.readClusterFile(dir).map();
-    StoreSpec spec = map.store(store);
-    List<NodeSpec> nodes = map.nodes().stream().filter(node -> store.equals(node.store())).toList();
-    List<Grant> grants =
-        configsIn(dir).stream()
-            .map(NodeConfig::read)
-            .filter(config -> store.equals(config.self().store()) && !config.self().standby())
-            .sorted(Comparator.comparingInt(config -> config.self().shard()))
-            .map(config -> Grant.of(config.name(), Role.NODE, config.token()))
-            .toList();
-    return new StoreJoin(spec, nodes, grants);
+    Map<String, String> tokens = new HashMap<>();
+    configsIn(dir).stream().map(NodeConfig::read).forEach(c -> tokens.put(c.name(), c.token()));
+    return joinOf(
+        Layout.readClusterFile(dir).map(),
+        store,
+        node -> {
+          checkArgument(tokens.containsKey(node), "%s holds no node.json of %s", dir, node);
+          return Objects.requireNonNull(tokens.get(node));
+        });
+  }
+
+  static StoreJoin joinOf(ClusterMap map, String store, UnaryOperator<String> tokenOf) {
+    return new StoreJoin(
+        map.store(store),
+        map.nodes().stream().filter(node -> store.equals(node.store())).toList(),
+        map.nodesOf(store).stream()
+            .map(node -> Grant.of(node.name(), Role.NODE, tokenOf.apply(node.name())))
+            .toList());
   }
 
   /** Each node's configuration, in a cluster on this machine or in the folder that init wrote. */
@@ -117,20 +106,27 @@ public final class ClusterEdits {
         .toList();
   }
 
-  private static void rewrite(Layout layout, ClusterMap map, Map<String, String> nodeTokens)
-      throws IOException {
+  /** Keeps what an administrator may have edited in the nodes' files: tokens and leases. */
+  static LayoutWriter writerOf(Layout layout, ClusterMap map, Map<String, String> nodeTokens) {
     ClusterFile.Tokens tokens = layout.cluster().tokens();
-    // The people's tokens are copied from an existing node, in case an administrator has replaced
-    // any.
     List<Grant> people =
         layout.config(map.authority().get(0).name()).grants().stream()
             .filter(grant -> grant.role() != Role.NODE)
             .toList();
-    LayoutWriter.write(
+    List<StoreSpec> stores =
+        map.stores().stream().map(store -> withOwnLease(layout, store)).toList();
+    return new LayoutWriter(
         layout.dir(),
-        new ClusterFile(ClusterFile.FORMAT, map.id(), map.stores(), map.nodes(), tokens, null),
+        new ClusterFile(ClusterFile.FORMAT, map.id(), stores, map.nodes(), tokens, null),
         nodeTokens,
         append(people, Secrets.nodeGrants(nodeTokens)));
+  }
+
+  private static StoreSpec withOwnLease(Layout layout, StoreSpec store) {
+    String first = store.nodeName(0);
+    return layout.nodes().contains(first)
+        ? store.with(layout.config(first).cluster().store(store.name()).lease())
+        : store;
   }
 
   private static <T> List<T> append(List<T> first, List<T> second) {

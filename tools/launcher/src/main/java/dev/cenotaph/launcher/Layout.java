@@ -58,7 +58,7 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
               .formatted(taken.getAsInt(), plan.basePort(), plan.basePort() + count - 1));
     }
     DurableFiles.createFolder(dir);
-    new LayoutWriter(dir.toRealPath(), plan).write();
+    LayoutWriter.of(dir.toRealPath(), plan).write();
     return open(dir);
   }
 

@@ -17,18 +17,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
-/** Writes the files of a new cluster. cluster.json comes last, so that it marks a whole layout. */
+/** Writes the files of a cluster on this machine. */
 final class LayoutWriter {
   private final Path dir;
-  private final Plan plan;
+  private final ClusterFile cluster;
+  private final Map<String, String> nodeTokens;
+  private final List<Grant> grants;
 
-  LayoutWriter(Path dir, Plan plan) {
+  LayoutWriter(Path dir, ClusterFile cluster, Map<String, String> nodeTokens, List<Grant> grants) {
     this.dir = dir;
-    this.plan = plan;
+    this.cluster = cluster;
+    this.nodeTokens = nodeTokens;
+    this.grants = grants;
   }
 
-  void write() throws IOException {
-    List<NodeSpec> nodes = placeNodes();
+  /** For a new cluster, with new tokens. */
+  static LayoutWriter of(Path dir, Plan plan) {
+    List<NodeSpec> nodes = placeNodes(dir, plan);
     ClusterFile.Tokens tokens = Secrets.tokens();
     ClusterFile cluster =
         new ClusterFile(
@@ -40,17 +45,20 @@ final class LayoutWriter {
             null);
     Map<String, String> nodeTokens =
         Maps.toMap(Lists.transform(nodes, NodeSpec::identity), node -> Secrets.token());
-    write(dir, cluster, nodeTokens, Secrets.grants(tokens, nodeTokens));
+    return new LayoutWriter(dir, cluster, nodeTokens, Secrets.grants(tokens, nodeTokens));
   }
 
-  /** Writes every node's configuration, and then cluster.json. */
-  static void write(
-      Path dir, ClusterFile cluster, Map<String, String> nodeTokens, List<Grant> grants)
-      throws IOException {
+  /** Writes every node's configuration, and then cluster.json, which so marks a whole layout. */
+  void write() throws IOException {
+    writeNodes(cluster.nodes());
+    Secrets.write(Layout.clusterFile(dir), cluster);
+  }
+
+  void writeNodes(List<NodeSpec> nodes) throws IOException {
     List<Webhook> webhooks = WebhooksFile.read(dir);
 
     Secrets.createFolder(NodeFolder.parent(dir));
-    for (NodeSpec node : cluster.nodes()) {
+    for (NodeSpec node : nodes) {
       NodeFolder folder = NodeFolder.of(dir, node.name());
       Files.createDirectories(folder.data());
       Secrets.write(
@@ -68,10 +76,9 @@ final class LayoutWriter {
               null));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
-    Secrets.write(Layout.clusterFile(dir), cluster);
   }
 
-  private List<NodeSpec> placeNodes() {
+  private static List<NodeSpec> placeNodes(Path dir, Plan plan) {
     List<NodeSpec> nodes = new ArrayList<>();
     int port = plan.basePort();
     for (PlannedNode node : plan.topology().places()) {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
       "Write a bundle of configuration, tokens and certificates for each host of a topology.",
       "On three or more hosts, each shard gets three copies on different hosts and zones, unless the file says \"copies\": 1.",
       "A file that lists the hosts' nodes must say \"copies\".",
-      "Run it again on the same folder to add a store or a host; the cluster keeps its id and keys."
+      "Run it again on the same folder to add a store, a host or copies; the cluster keeps its id and keys."
     },
     footer = "  cenotaph init --topology topology.json --dir production")
 @SuppressWarnings("NullAway.Init") // picocli sets the field.
@@ -48,6 +48,12 @@ public final class InitCommand extends ClusterCommand {
                   String.join(", ", bundle.nodes())));
     }
     describeCopies(deployment);
+    for (String store : deployment.raised()) {
+      remarks()
+          .printf(
+              "Before you copy the bundles, run \"cenotaph store copies %s 3 --dir %s\".%n",
+              store, dir);
+    }
     remarks()
         .printf(
             "Then run \"cenotaph up --dir DIR\" on each host.%n"

@@ -66,9 +66,7 @@ final class AddStoreCommand extends StoreCommands.OneStore {
   protected void run() throws IOException {
     HttpApi api = httpApi();
     // Before any file changes, so that a name which is taken, or a bad token, leaves none behind.
-    checkArgument(
-        api.get("/v1/me").path("role").asText().equals("operator"),
-        "This needs an operator's token");
+    checkOperator(api);
     for (JsonNode known : api.get("/v1/stores").path("items")) {
       checkArgument(
           !known.path("name").asText().equals(store) || !known.hasNonNull("retired_at"),

@@ -32,7 +32,7 @@ abstract class ListCommand extends ClusterCommand {
                   if (json) {
                     print(item, "");
                   } else {
-                    rows.add(Stream.of(members).map(name -> cell(item.path(name))).toList());
+                    rows.add(Stream.of(members).map(name -> cell(column(item, name))).toList());
                   }
                 });
     if (!json) {
@@ -41,6 +41,11 @@ abstract class ListCommand extends ClusterCommand {
     if (more) {
       remarks().println("There may be more; raise --limit to see them.");
     }
+  }
+
+  /** What a table shows of an item under this heading. */
+  JsonNode column(JsonNode item, String name) {
+    return item.path(name);
   }
 
   /** A query string of the parameters, given as names and values, that are not null. */

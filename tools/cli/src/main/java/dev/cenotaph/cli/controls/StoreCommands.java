@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "store",
-    description = "List, add and retire stores, and control their sweeps.",
+    description = "List, add and retire stores, raise their copies, and control their sweeps.",
     synopsisSubcommandLabel = "COMMAND",
     footer = {
       "%nExamples:",
@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
       StoreCommands.Limit.class,
       StoreCommands.Retry.class,
       AddStoreCommand.class,
+      CopiesCommand.class,
       StoreCommands.Retire.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -42,6 +43,13 @@ public final class StoreCommands {
   abstract static class OneStore extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "STORE", description = "The store's name.")
     String store;
+
+    /** For a command that writes files before it asks the authority for anything. */
+    static void checkOperator(HttpApi api) throws IOException {
+      checkArgument(
+          api.get("/v1/me").path("role").asText().equals("operator"),
+          "This needs an operator's token");
+    }
 
     final JsonNode post(String action, Object body) throws IOException {
       return httpApi().post("/v1/stores/" + HttpApi.encode(store) + "/" + action, body);

@@ -177,6 +177,12 @@ public final class HttpApi {
     return json(send(storeNode(node), "GET", "/v1/status", STATUS_TIMEOUT));
   }
 
+  /** The raw rows of a subject in one node's copy. */
+  public long count(String node, String subject) throws IOException {
+    String path = "/v1/subjects/" + encode(subject) + "/count";
+    return json(send(storeNode(node), "GET", path, AUTHORITY_TIMEOUT)).required("rows").asLong();
+  }
+
   public JsonNode backup(String node) throws IOException {
     return json(send(cluster.node(node), "POST", "/v1/backup", NO_TIMEOUT));
   }

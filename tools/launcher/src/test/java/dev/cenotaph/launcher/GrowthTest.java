@@ -1,0 +1,83 @@
+package dev.cenotaph.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreJoin;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GrowthTest {
+  private static final StoreSpec LEDGER = new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null);
+  private static final StoreSpec RAISED = LEDGER.withCopies(3, 4);
+
+  @TempDir Path dir;
+  private Layout layout;
+
+  @BeforeEach
+  void layOut() throws IOException {
+    Topology topology = new Topology(3, List.of(LEDGER));
+    layout = Layout.create(dir, new Plan(topology, Ports.findFree(topology)));
+  }
+
+  @Test
+  void theRunningNodesFilesChangeOnlyAtTheCommit() throws IOException {
+    NodeConfig before = layout.config("ledger-0");
+    Growth growth = ClusterEdits.prepareCopies(layout, RAISED);
+    assertThat(layout.config("ledger-0")).isEqualTo(before);
+    assertThat(Layout.readClusterFile(dir)).isEqualTo(layout.cluster());
+
+    growth.commit();
+    Layout after = Layout.open(dir);
+    assertThat(after.cluster().nodes()).hasSize(7).containsAll(layout.cluster().nodes());
+    assertThat(after.config("ledger-0").cluster().store("ledger")).isEqualTo(RAISED);
+    assertThat(after.config("ledger-0").token()).isEqualTo(before.token());
+    assertThat(after.config("ledger-3").grants()).isEqualTo(after.config("ledger-0").grants());
+    assertThat(ClusterEdits.joinOf(dir, "ledger")).isEqualTo(growth.joinOf("ledger"));
+  }
+
+  @Test
+  void aSecondAttemptKeepsWhatTheAuthorityMayHaveBeenTold() throws IOException {
+    StoreJoin told = ClusterEdits.prepareCopies(layout, RAISED).joinOf("ledger");
+    ClusterEdits.addStore(layout, new StoreSpec("meanwhile", StoreKind.BLOB, 1, null));
+
+    ClusterEdits.prepareCopies(Layout.open(dir), RAISED).commit();
+    assertThat(ClusterEdits.joinOf(dir, "ledger")).isEqualTo(told);
+    ClusterFile cluster = Layout.readClusterFile(dir);
+    assertThat(cluster.nodes()).hasSize(8).map(NodeSpec::http).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLeaseThatWasEditedIntoANodesFileIsKeptAndGivenToNewNodes() throws IOException {
+    Path file = layout.folder("ledger-0").config();
+    String lease = "\"lease\": {\"seconds\": 7, \"use\": \"outage\"}";
+    Files.writeString(file, Files.readString(file).replace("\"lease\" : null", lease));
+
+    ClusterEdits.prepareCopies(layout, RAISED).commit();
+    for (String node : List.of("ledger-0", "ledger-3")) {
+      assertThat(Layout.open(dir).config(node).cluster().store("ledger").lease())
+          .isEqualTo(new Lease(7, Lease.Use.OUTAGE));
+    }
+  }
+
+  @Test
+  void aNodeWithMoreCopiesGetsMoreHeap() throws IOException {
+    ClusterEdits.prepareCopies(layout, RAISED).commit();
+    Layout after = Layout.open(dir);
+    long memoryMib = 12_000;
+    assertThat(Jvm.heapMib(after, "ledger-1", memoryMib))
+        .isGreaterThan(Jvm.heapMib(after, "ledger-0", memoryMib));
+    assertThat(after.nodes().stream().mapToLong(node -> Jvm.heapMib(after, node, memoryMib)).sum())
+        .isLessThanOrEqualTo(memoryMib * 2 / 3);
+  }
+}
