@@ -58,24 +58,53 @@ final class Hosts implements AutoCloseable {
 
   /** Runs init for key-value stores, the first on host 0, the second on host 1, and so on. */
   void init(List<String> stores, String... options) throws IOException {
+    List<Map<String, Object>> hosts = described();
+    for (int i = 0; i < hosts.size(); i++) {
+      hosts
+          .get(i)
+          .put(
+              "nodes",
+              Stream.concat(Stream.of("authority-" + i), stores.stream().skip(i).limit(1))
+                  .toList());
+    }
+    init(Map.of("stores", keyValue(stores), "copies", 1, "hosts", hosts), options);
+  }
+
+  /** Runs init for key-value stores with these fields, and leaves the placing of nodes to it. */
+  String initUnplaced(List<String> stores, Map<String, ?> fields) throws IOException {
+    Map<String, Object> file = new HashMap<>(fields);
+    file.put("stores", keyValue(stores));
+    file.put("hosts", described());
+    return init(file);
+  }
+
+  private List<Map<String, Object>> described() {
     List<Map<String, Object>> hosts = new ArrayList<>();
     for (int i = 0; i < ADDRESSES.size(); i++) {
       hosts.add(
           new HashMap<>(
               Map.of(
-                  "address", ADDRESSES.get(i),
-                  "bind", "127.0.0." + (i + 1),
-                  "base_port", basePort,
-                  "dir", home(i).toString(),
-                  "nodes",
-                      Stream.concat(Stream.of("authority-" + i), stores.stream().skip(i).limit(1))
-                          .toList())));
+                  "address",
+                  ADDRESSES.get(i),
+                  "bind",
+                  "127.0.0." + (i + 1),
+                  "base_port",
+                  basePort,
+                  "dir",
+                  home(i).toString())));
       hosts.get(i).put("relay", relay);
     }
-    List<?> kinds = stores.stream().map(name -> Map.of("name", name, "kind", "key-value")).toList();
+    return hosts;
+  }
+
+  private static List<?> keyValue(List<String> stores) {
+    return stores.stream().map(name -> Map.of("name", name, "kind", "key-value")).toList();
+  }
+
+  private String init(Map<String, ?> file, String... options) throws IOException {
     Path topology = root.resolve("topology.json");
-    Json.MAPPER.writeValue(topology.toFile(), Map.of("stores", kinds, "copies", 1, "hosts", hosts));
-    run(
+    Json.MAPPER.writeValue(topology.toFile(), file);
+    return run(
         0,
         office(),
         Stream.concat(Stream.of("init", "--topology", topology.toString()), Stream.of(options))

@@ -7,19 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,29 +27,18 @@ import org.junit.jupiter.params.provider.MethodSource;
  * code, and leave the archives alone.
  */
 class KeptFolderTest {
-  private static final String WRITTEN_IN = "/tmp/cenotaph-kept";
-
-  /** A kept cluster's ports are fixed, so builds on one machine take turns by holding this one. */
-  private static final int TURN_PORT = 29_400;
-
   private static final List<String> NODES =
       List.of("ledger-0", "copy-0", "warehouse-0", "documents-0", "search-0", "jobs-0");
   private static final String LARGE = "x".repeat(2_000_000);
 
   @TempDir Path dir;
 
-  static List<Path> archives() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/test/kept"))) {
-      return files.sorted().toList();
-    }
-  }
-
   @ParameterizedTest
-  @MethodSource("archives")
+  @MethodSource("dev.cenotaph.system.KeptFolders#archives")
   @SuppressWarnings("try")
   void opensWithAllThatItHeld(Path archive) throws Exception {
-    try (ServerSocket turn = awaitTurn();
-        TestCluster cluster = new TestCluster(unpack(archive))) {
+    try (ServerSocket turn = KeptFolders.awaitTurn();
+        TestCluster cluster = new TestCluster(KeptFolders.unpack(archive, dir))) {
       for (Path folder : foldersOfStores(cluster)) {
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
       }
@@ -215,28 +200,5 @@ class KeptFolderTest {
 
   private String saved(String file) throws IOException {
     return Files.readString(dir.resolve("auditor").resolve(file));
-  }
-
-  /** Only the configuration names the folder's place, and nothing else is changed. */
-  private Layout unpack(Path archive) throws Exception {
-    Run.of(dir, List.of("tar", "-xzf", archive.toAbsolutePath().toString())).expect(0);
-    List<Path> configs = new ArrayList<>(List.of(Layout.clusterFile(dir)));
-    try (Stream<Path> nodes = Files.list(dir.resolve("nodes"))) {
-      nodes.forEach(node -> configs.add(node.resolve("node.json")));
-    }
-    for (Path config : configs) {
-      Files.writeString(
-          config, Files.readString(config).replace(WRITTEN_IN, dir.toRealPath().toString()));
-    }
-    return Layout.open(dir);
-  }
-
-  private static ServerSocket awaitTurn() {
-    return soon()
-        .atMost(Duration.ofMinutes(10))
-        .ignoreExceptions()
-        .until(
-            () -> new ServerSocket(TURN_PORT, 1, InetAddress.getLoopbackAddress()),
-            Objects::nonNull);
   }
 }
