@@ -615,20 +615,79 @@ paths:
       security: [{token: [operator]}]
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [spec, nodes, grants]
-              additionalProperties: false
-              properties:
-                spec: {type: object}
-                nodes: {type: array, items: {type: object}}
-                grants: {type: array, items: {type: object}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/StoreJoin"}}}
       responses:
         "201":
           description: Registered
           content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/shards:
+    get:
+      operationId: listShards
+      tags: [authority]
+      summary: Each shard's primary and copies
+      description: A writer that is limited to some stores sees only those.
+      security: [{token: [operator]}, {token: [auditor]}, {token: [writer]}]
+      parameters: [{name: store, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      tags: [authority]
+      summary: The authority's nodes and those of the stores in service, and whether each is up
+      description: A store node is down once no member of the authority has heard from it for 3 s.
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Node"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/copies:
+    post:
+      operationId: raiseCopies
+      tags: [authority]
+      summary: "Raise a store from one copy of each shard to three, as \"cenotaph store copies\" does"
+      description: >-
+        The body is that of POST /v1/stores, with "copies": 3 in the spec, and every node and its grant by number.
+        The nodes that the store already has keep their addresses and tokens. Each new copy is audited, and joins the
+        in-sync set once it has caught up. Repeating the call changes nothing; another layout or other tokens are a 409.
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/StoreJoin"}}}
+      responses:
+        "200":
+          description: The store's shards
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+                  next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/pause:
     post:
@@ -1379,6 +1438,56 @@ components:
         retired_at: {type: [string, "null"], format: date-time}
         patrol: {$ref: "#/components/schemas/Patrol"}
         nodes: {type: array, items: {$ref: "#/components/schemas/StoreNode"}}
+    StoreJoin:
+      type: object
+      required: [spec, nodes, grants]
+      additionalProperties: false
+      properties:
+        spec: {type: object}
+        nodes: {type: array, items: {type: object}}
+        grants: {type: array, items: {type: object}}
+    Shard:
+      type: object
+      required: [store, shard, epoch, primary, copies, stopped_because]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        shard: {type: integer}
+        epoch: {type: integer, description: "Rises with each takeover. 0 for a shard that has only ever had one copy."}
+        primary: {type: [string, "null"]}
+        copies:
+          type: array
+          items:
+            type: object
+            required: [node, in_sync, written_off]
+            additionalProperties: false
+            properties:
+              node: {type: string}
+              in_sync: {type: boolean}
+              written_off: {type: boolean}
+        stopped_because: {type: [string, "null"], description: Why no copy may take over}
+    Node:
+      type: object
+      required: [name, store, state, last_heard_at, copies]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        store: {type: [string, "null"], description: Null for an authority node}
+        state: {$ref: "#/components/schemas/NodeState"}
+        last_heard_at: {type: [string, "null"], format: date-time}
+        copies:
+          type: array
+          items:
+            type: object
+            required: [shard, state]
+            additionalProperties: false
+            properties:
+              shard: {type: integer}
+              state: {$ref: "#/components/schemas/NodeState"}
+    NodeState:
+      type: string
+      description: A node is degraded if some of its copies serve and the rest are down.
+      enum: [serving, starting, quarantined, diverged, superseded, unregistered, misconfigured, degraded, down, written_off]
     StoreNode:
       type: object
       required: [name, incarnation, backlog, last_receipt_at, last_purge_at, quarantined_since, patrol, faults]

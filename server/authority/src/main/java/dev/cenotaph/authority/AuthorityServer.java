@@ -3,6 +3,7 @@ package dev.cenotaph.authority;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
+import dev.cenotaph.authority.api.NodeRoutes;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LapseAlarms;
@@ -18,6 +19,7 @@ import dev.cenotaph.authority.rpc.RemotePeer;
 import dev.cenotaph.authority.rpc.ShardsService;
 import dev.cenotaph.authority.rpc.TokensService;
 import dev.cenotaph.authority.rpc.WitnessService;
+import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
@@ -38,6 +40,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
@@ -98,6 +103,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
+                .andThen(nodeRoutes(config, logic, peers))
                 .andThen(new BackupRoute(config, replication, audit))));
     StateMeters.bind(fences, node.meters());
     ShardMeters.bind(fences, node.meters());
@@ -112,6 +118,14 @@ public final class AuthorityServer implements AutoCloseable {
         .filter(other -> !other.name().equals(config.name()))
         .forEach(other -> peers.put(other.name(), own(new RemotePeer(config, other))));
     return peers;
+  }
+
+  private static NodeRoutes nodeRoutes(
+      NodeConfig config, AuthorityNode logic, Map<String, RemotePeer> peers) {
+    Map<String, Supplier<CompletableFuture<Sightings>>> members = new TreeMap<>();
+    members.put(config.name(), () -> CompletableFuture.completedFuture(logic.sightings()));
+    peers.forEach((name, peer) -> members.put(name, peer::sightings));
+    return new NodeRoutes(logic.operations().controls(), members);
   }
 
   private <T extends AutoCloseable> T own(T part) {

@@ -84,11 +84,14 @@ class OpenApiTest {
     eraseAndProve();
     holdAndCancel();
     administer();
-    // These need a lost log, a store that has ids in other spellings, and one laid out by the
+    // These need a lost log, a store that has ids in other spellings, and nodes laid out by the
     // command line.
     assertThat(api.neverSucceeded())
         .containsExactly(
-            "POST /v1/accept-loss", "POST /v1/erasures/{id}/other-subjects", "POST /v1/stores");
+            "POST /v1/accept-loss",
+            "POST /v1/erasures/{id}/other-subjects",
+            "POST /v1/stores",
+            "POST /v1/stores/{store}/copies");
   }
 
   private void useStores() {
@@ -154,6 +157,7 @@ class OpenApiTest {
     ask(AUTHORITY, cluster.tokens.operator(), "POST /v1/csv/read", "subject\nann\nann\n1.2E+11\n")
         .expect(200);
     get("/readyz", "/metrics", "/openapi.yaml", "/v1/routes", "/v1/cluster", "/v1/me");
+    get("/v1/shards", "/v1/shards?store=jobs", "/v1/nodes");
     get("/v1/tokens", "/v1/stores", "/v1/alerts", "/v1/webhooks");
 
     // A stopped store keeps the erasure partial, and so open to a retry.

@@ -1,0 +1,141 @@
+package dev.cenotaph.authority.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.ShardBook;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Newcomer;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Listing;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreJoin;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.Token;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the shard map, and raises a store from one copy of each shard to three. */
+final class ShardRoutes {
+  record ShardView(
+      String store,
+      int shard,
+      long epoch,
+      @Nullable String primary,
+      List<CopyView> copies,
+      @Nullable String stoppedBecause) {}
+
+  record CopyView(String node, boolean inSync, boolean writtenOff) {}
+
+  private final NodeConfig config;
+  private final Controls controls;
+  private final StoreDirectory directory;
+
+  ShardRoutes(NodeConfig config, Controls controls, StoreDirectory directory) {
+    this.config = config;
+    this.controls = controls;
+    this.directory = directory;
+  }
+
+  void addTo(Routes routes) {
+    routes.get("/v1/shards", this::list, Role.OPERATOR, Role.AUDITOR, Role.WRITER);
+    routes.post("/v1/stores/{store}/copies", this::raise, Role.OPERATOR);
+  }
+
+  private void list(Context context) {
+    Calls.allowParameters(context, "store", "cursor");
+    Grant caller = Routes.caller(context);
+    String only = context.queryParam("store");
+    if (only != null && !caller.mayUse(only)) {
+      throw new Problem(403, "This token is limited to the stores " + caller.stores());
+    }
+    ShardBook book = book(only);
+    write(
+        context,
+        book,
+        only == null ? book.stores().keySet().stream().filter(caller::mayUse) : Stream.of(only));
+  }
+
+  private void raise(Context context) throws IOException {
+    String store = context.pathParam("store");
+    StoreJoin join = Bodies.read(context, StoreJoin.class);
+    book(store);
+    ClusterMap known =
+        directory
+            .mapOf(store)
+            .orElseThrow(() -> new Problem(409, "This node has no address for " + store));
+    StoreSpec old = known.store(store);
+    StoreSpec spec = old.withCopies(join.spec().copies(), join.spec().nodes());
+    checkArgument(
+        join.spec().name().equals(store)
+            && join.spec().kind() == old.kind()
+            && join.spec().shards() == old.shards(),
+        "The name, kind and shards of %s are fixed",
+        store);
+    checkArgument(spec.copies() == StoreSpec.REPLICATED, "A store can only be raised to 3 copies");
+    checkArgument(
+        spec.nodeCount() >= spec.shards(),
+        "Each shard's present copy stays on its node, so %s needs at least %s nodes",
+        store,
+        spec.shards());
+    // The nodes that it has keep their addresses and tokens, whatever the request says of them.
+    List<NodeSpec> added = join.nodes().subList(spec.shards(), spec.nodeCount());
+    List<Token> tokens = join.tokens().subList(spec.shards(), spec.nodeCount());
+    StoreRoutes.checkReachable(config, added);
+    List<NodeSpec> nodes =
+        Stream.of(known.authority(), known.nodesOf(store).subList(0, spec.shards()), added)
+            .flatMap(List::stream)
+            .toList();
+    Newcomer newcomer =
+        Newcomer.newBuilder()
+            .setMapJson(
+                Json.MAPPER.writeValueAsString(new ClusterMap(known.id(), List.of(spec), nodes)))
+            .addAllNodeTokens(tokens)
+            .build();
+    Calls.await(controls.raise(spec, newcomer, Routes.caller(context).name()));
+    write(context, book(store), Stream.of(store));
+  }
+
+  /** Answers 404 if a store is named that is not in service. */
+  private ShardBook book(@Nullable String store) {
+    ShardBook book = Calls.await(controls.read(View::shards));
+    if (store != null && book.states(store).isEmpty()) {
+      throw new Problem(404, "No store in service has this name");
+    }
+    return book;
+  }
+
+  private static void write(Context context, ShardBook book, Stream<String> stores) {
+    List<ShardView> shards =
+        stores.flatMap(store -> book.states(store).stream().map(s -> view(store, s))).toList();
+    Bodies.write(context, new Listing<>(shards, null));
+  }
+
+  private static ShardView view(String store, ShardState state) {
+    return new ShardView(
+        store,
+        state.getShard(),
+        state.getEpoch(),
+        Strings.emptyToNull(state.getPrimary()),
+        state.getCopiesList().stream().map(place -> view(state, place)).toList(),
+        Strings.emptyToNull(state.getStoppedBecause()));
+  }
+
+  private static CopyView view(ShardState state, CopyPlace place) {
+    return new CopyView(
+        place.getNode(), ShardBook.inSync(state, place.getNode()), place.getWrittenOff());
+  }
+}

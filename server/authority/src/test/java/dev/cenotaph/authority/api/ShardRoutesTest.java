@@ -1,0 +1,76 @@
+package dev.cenotaph.authority.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreJoin;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Token;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardRoutesTest extends ApiTest {
+  private static final StoreSpec LEDGER = new StoreSpec("ledger", StoreKind.BLOB, 1, null);
+  private static final StoreSpec RAISED = LEDGER.withCopies(3, 0);
+
+  @Test
+  void aWriterReadsTheMap() throws Exception {
+    JsonNode items =
+        api.call(Role.WRITER, "GET", "/v1/shards?store=ledger", "").json().get("items");
+
+    assertThat(items.toString().replace('"', '\''))
+        .isEqualTo(
+            "[{'store':'ledger','shard':0,'epoch':0,'primary':'ledger-0','copies':[{'node':"
+                + "'ledger-0','in_sync':true,'written_off':false}],'stopped_because':null}]");
+    assertThat(api.get("/v1/shards").json().get("items")).hasSize(2);
+    assertThat(api.get("/v1/shards?store=nothing").status()).isEqualTo(404);
+    assertThat(api.get("/v1/shards?stor=ledger").status()).isEqualTo(400);
+  }
+
+  @Test
+  void aRaiseIsAuditedOnceAndListsOnlyTheNewNodesTokens() throws Exception {
+    for (int i = 0; i < 2; i++) {
+      JsonNode shard = raise(RAISED, "token").json().get("items").get(0);
+      assertThat(shard.findValuesAsText("node"))
+          .containsExactly("ledger-0", "ledger-1", "ledger-2");
+      assertThat(shard.findValuesAsText("in_sync")).containsExactly("true", "false", "false");
+    }
+
+    assertThat(api.items("/v1/audit?type=copy_registered")).hasSize(2);
+    View view = api.fences.read(now -> now).orElseThrow();
+    assertThat(view.controls().saved().getTokenList().getTokensList())
+        .extracting(Token::getName)
+        .containsExactly("ledger-1", "ledger-2");
+    assertThat(raise(RAISED, "another").status()).isEqualTo(409);
+  }
+
+  @Test
+  void aRaiseChangesNothingButTheCopies() throws Exception {
+    assertThat(raise(LEDGER, "token").status()).isEqualTo(400);
+    var twoShards = new StoreSpec("ledger", StoreKind.BLOB, 2, null).withCopies(3, 0);
+    assertThat(raise(twoShards, "token").status()).isEqualTo(400);
+
+    assertThat(api.get("/v1/shards?store=ledger").json().findValues("node")).hasSize(1);
+  }
+
+  private ApiFixture.Answer raise(StoreSpec spec, String token) throws Exception {
+    List<NodeSpec> nodes = new ArrayList<>();
+    List<Grant> grants = new ArrayList<>();
+    for (int i = 0; i < spec.nodeCount(); i++) {
+      String name = spec.nodeName(i);
+      String address = "127.0.0.1:" + api.storeServers.get("ledger").getPort();
+      nodes.add(new NodeSpec(name, "ledger", i, "http://" + address, address, List.of(), "", ""));
+      grants.add(Grant.of(name, Role.NODE, token + i));
+    }
+    return api.post(
+        "/v1/stores/ledger/copies",
+        Json.MAPPER.writeValueAsString(new StoreJoin(spec, nodes, grants)));
+  }
+}
