@@ -22,4 +22,12 @@ public interface Framing {
 
   /** Whether the checksum holds for a record that fills the buffer. */
   boolean isSound(ByteBuffer record);
+
+  /**
+   * Whether a checked header shows that all before it was synced. It does not if its record shares
+   * a sync with the one before.
+   */
+  default boolean followsSync(ByteBuffer bytes, int at) {
+    return true;
+  }
 }

@@ -82,7 +82,7 @@ public final class RecordScan {
   private boolean startsRecord(ByteBuffer window, int at, long position) throws IOException {
     long length = framing.length(window, at);
     if (length < 0 || framing.checksHeaders()) {
-      return length >= 0;
+      return length >= 0 && framing.followsSync(window, at);
     }
     return at + length <= window.limit()
         ? framing.isSound(window.slice(at, (int) length))

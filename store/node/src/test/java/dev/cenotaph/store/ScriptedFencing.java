@@ -33,6 +33,7 @@ final class ScriptedFencing implements Fencing, Gate {
   /** What the authority keeps of one node. */
   static final class NodeRecord {
     volatile boolean reachable = true;
+    String node;
     long incarnation;
     volatile Optional<LogMark> log = Optional.of(LogMark.getDefaultInstance());
   }
@@ -46,7 +47,7 @@ final class ScriptedFencing implements Fencing, Gate {
 
   @Override
   public ShardChannel shard() {
-    throw new UnsupportedOperationException("This script has no shard map");
+    return new OnlyCopy(record.node, incarnation > 0);
   }
 
   @Override

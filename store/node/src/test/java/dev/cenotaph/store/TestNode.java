@@ -193,6 +193,7 @@ final class TestNode implements AutoCloseable {
             (copy, opened) -> {
               openStore = opened;
               onOpen.run();
+              record.node = copy.identity().node();
               fencing = new ScriptedFencing(erased, record);
               return fencing;
             },

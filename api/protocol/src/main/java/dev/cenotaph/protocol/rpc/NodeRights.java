@@ -35,6 +35,7 @@ final class NodeRights implements ServerInterceptor {
   /** Each of these also checks that the node speaks for itself, or follows its own primary. */
   private static final Set<String> FOR_STORES =
       Set.of(
+          "cenotaph.store.v1.Copies",
           "cenotaph.store.v1.Replication",
           "cenotaph.v1.Participation",
           "cenotaph.v1.Shards",

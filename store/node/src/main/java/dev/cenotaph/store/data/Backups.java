@@ -150,6 +150,16 @@ public final class Backups implements BackupCatalog {
     }
   }
 
+  /** Deletes all that are not set aside, for a copy that is rebuilt. On the thread that prunes. */
+  public void dropRestorable() throws IOException {
+    synchronized (this) {
+      List<Backup> dropped = restorable();
+      oldestFirst.removeAll(dropped);
+      leaving.addAll(dropped);
+    }
+    prune();
+  }
+
   private static void markAside(Path folder) throws IOException {
     DurableFiles.replace(folder.resolve(SET_ASIDE), new byte[0]);
   }

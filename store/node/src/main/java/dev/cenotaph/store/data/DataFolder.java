@@ -51,6 +51,11 @@ public record DataFolder(Path root) {
     return Files.exists(incoming());
   }
 
+  /** The marker of what is ready for {@link #swapIn}. */
+  public LogMarker incomingMarker() throws IOException {
+    return JournaledEngine.markerOf(incoming());
+  }
+
   public void swapIn() throws IOException {
     Folders.sync(incoming());
     Folders.retire(current());

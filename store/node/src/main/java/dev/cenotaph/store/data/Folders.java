@@ -19,7 +19,7 @@ public final class Folders {
   private Folders() {}
 
   /** Takes a folder from its name in one step, so that a crash cannot leave part of it there. */
-  static void retire(Path folder) throws IOException {
+  public static void retire(Path folder) throws IOException {
     Path trash = trashBeside(folder);
     FileTrees.delete(trash);
     if (Files.exists(folder)) {

@@ -7,6 +7,9 @@ import java.io.IOException;
 
 /** The files through which writes reach an engine, and which a purge must cover too. */
 public interface InboundFiles {
+  /** Waits until the engine has applied every record that the files hold and a purge must reach. */
+  default void awaitApplied(Throttle throttle) {}
+
   /**
    * Purges the records up to an offset that the engine has applied.
    *

@@ -33,6 +33,7 @@ final class IncarnationPurger implements Purger {
     if (!incarnation.opened()) {
       throw new IOException("The node's data has not caught up, so it cannot purge");
     }
+    inbound.awaitApplied(throttle);
     // After this, no crash needs a swept row's record again, or brings its bytes back.
     incarnation.checkpoint();
     inbound.purge(incarnation.checkpointOffset(), swept, tombstones, throttle);

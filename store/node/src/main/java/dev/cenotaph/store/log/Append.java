@@ -3,7 +3,7 @@ package dev.cenotaph.store.log;
 import dev.cenotaph.engines.Change;
 import java.util.concurrent.CompletableFuture;
 
-/** Records on their way into the log. Its methods run on the log's loop, and must not block. */
+/** Records on their way into the log. Its methods must not block. */
 public interface Append {
   /** How many records there are; at least one. */
   int size();
@@ -11,11 +11,11 @@ public interface Append {
   /** The fence position at which they were admitted, or 0 if they did not need the gate. */
   long fencePosition();
 
-  /** One of the records, at the offset that the log has given it. */
+  /** One of the records, at the offset that the log has given it. On the log's loop. */
   Change record(int index, long offset);
 
   /**
-   * Reports that the records are durable.
+   * Reports that the records are committed. Any thread may call it, in the log's order.
    *
    * @param applied completes once the engine holds them
    */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +37,11 @@ final class Appender implements AutoCloseable {
   private long preparedBytes;
   private long spareBytes;
   private long rolledAtNanos;
-  private long offset;
+  private volatile long offset;
   private boolean marked;
+
+  /** Held while a segment is prepared, so that a cut cannot delete the ones before it meanwhile. */
+  private final Object preparing = new Object();
 
   Appender(SegmentIndex segments, SegmentIndex.Tail tail, long maxSegmentBytes, Loop preparer)
       throws IOException {
@@ -46,9 +50,15 @@ final class Appender implements AutoCloseable {
     this.segments = segments;
     this.maxSegmentBytes = maxSegmentBytes;
     file = segments.cutAt(tail);
+    continueFrom(tail);
+  }
+
+  private void continueFrom(SegmentIndex.Tail tail) {
     sequence = tail.sequence();
     position = tail.position();
     offset = tail.offset();
+    marked = false;
+    preparedBytes = 0;
     spareBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
     prepare(sequence + 1, spareBytes);
   }
@@ -61,11 +71,35 @@ final class Appender implements AutoCloseable {
     int crc = Checksum.of(ByteBuffer.wrap(buffer, SegmentFile.FRAME_HEADER_BYTES, length));
     var header = new SegmentFile.Header(position, length, offset, last, fencePosition, crc);
     file.writeFrame(buffer, header);
+    sync(header.end(), last);
+  }
+
+  /** Writes another copy's frames, which must continue this log, with one sync for them all. */
+  synchronized void append(List<Frame> frames) {
+    byte[] bytes = file.encodeTogether(frames);
+    if (position + bytes.length > preparedBytes) {
+      roll();
+    }
+    file.write(bytes, position);
+    sync(position + bytes.length, frames.get(frames.size() - 1).last());
+  }
+
+  /** Durably removes the frames past an offset, which must be where one ends. */
+  synchronized void cutBack(long end) throws IOException {
+    synchronized (preparing) {
+      close();
+      SegmentIndex.Tail tail = segments.cutBack(end);
+      file = segments.open(tail.sequence());
+      continueFrom(tail);
+    }
+  }
+
+  private void sync(long end, long last) {
     file.sync();
     if (position == SegmentFile.FIRST_FRAME) {
       segments.add(offset, sequence);
     }
-    position = header.end();
+    position = end;
     offset = last;
     marked = false;
   }
@@ -86,8 +120,8 @@ final class Appender implements AutoCloseable {
     return sequence > segment;
   }
 
-  /** The end of the last frame. */
-  synchronized long offset() {
+  /** The end of the last frame that is synced. */
+  long offset() {
     return offset;
   }
 
@@ -109,20 +143,26 @@ final class Appender implements AutoCloseable {
   }
 
   private void prepare(long nextSequence, long bytes) {
-    preparer.execute(
-        () -> {
-          try {
-            spare.set(segments.create(nextSequence, bytes));
-          } catch (IOException | UncheckedIOException e) {
-            LOG.warn("Cannot prepare the next log segment: {}", e.toString());
-            preparer.schedule(RETRY, () -> prepare(nextSequence, bytes));
-          }
-        });
+    int cuts = segments.cuts();
+    preparer.execute(() -> create(nextSequence, bytes, cuts));
+  }
+
+  private void create(long nextSequence, long bytes, int cuts) {
+    synchronized (preparing) {
+      try {
+        if (cuts == segments.cuts()) {
+          spare.set(segments.create(nextSequence, bytes));
+        }
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Cannot prepare the next log segment: {}", e.toString());
+        preparer.schedule(RETRY, () -> create(nextSequence, bytes, cuts));
+      }
+    }
   }
 
   @Override
   public void close() {
-    SegmentFile unused = spare.get();
+    SegmentFile unused = spare.getAndSet(null);
     try (unused) {
       file.close();
     }

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
@@ -8,41 +9,51 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes all that is waiting straight into one buffer, and commits that with one write and one
- * sync. One task goes on for as long as there are records, so a busy log wakes no thread. Callers
- * bound what they have waiting.
+ * Writes one epoch of a log. It encodes all that is waiting straight into one buffer, and logs that
+ * with one write and one sync. One task goes on for as long as there are records, so a busy log
+ * wakes no thread. Callers bound what they have waiting. Any thread may call.
  */
-final class GroupCommit {
+public final class GroupCommit {
   private final Appender appender;
   private final ValueFiles files;
-  private final ChangeSink sink;
+  private final CommitQueue commits;
+  private final @Nullable Consumer<Frame> followers;
   private final LongConsumer syncNanos;
   private final Queue<Append> waiting = new ConcurrentLinkedQueue<>();
   private final Loop loop;
   private final int frameBytes;
   private final AtomicBoolean draining = new AtomicBoolean();
-  private volatile long durableOffset;
+  private volatile boolean closed;
 
   private final byte[] buffer;
-  private final List<Append> encoded = new ArrayList<>();
+  private List<Append> encoded = new ArrayList<>();
   private List<Change> changes = new ArrayList<>();
   private CodedOutputStream out;
   private long offset;
   private long fencePosition;
 
+  /** With no followers, a frame is committed by this copy's sync alone. */
   GroupCommit(
-      Appender appender, long offset, ValueFiles files, ChangeSink sink, LogEnvironment env) {
+      Appender appender,
+      ValueFiles files,
+      CommitQueue commits,
+      @Nullable Consumer<Frame> followers,
+      LogEnvironment env) {
     this.appender = appender;
-    this.offset = offset;
+    offset = appender.offset();
     this.files = files;
-    this.sink = sink;
-    durableOffset = offset;
+    this.commits = commits;
+    this.followers = followers;
+    if (followers == null) {
+      commits.replicated(Long.MAX_VALUE);
+    }
     loop = env.writer();
     syncNanos = env.syncNanos();
     frameBytes = env.sizes().frameBytes();
@@ -52,9 +63,47 @@ final class GroupCommit {
     wake();
   }
 
-  void submit(Append append) {
+  /** Queues records, in the order of the calls. */
+  public void append(Append append) {
     waiting.add(append);
-    wake();
+    if (closed) {
+      close();
+    } else {
+      wake();
+    }
+  }
+
+  /** Says that a follower which counts has synced the log up to here. */
+  public void replicated(long offset) {
+    commits.replicated(offset);
+  }
+
+  /** Takes no more records. Those that are being logged can still commit. */
+  public void close() {
+    closed = true;
+    for (Append next = waiting.poll(); next != null; next = waiting.poll()) {
+      next.abandoned(false);
+    }
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Commits nothing more, and returns the end of what it has given to the engine. */
+  public long abandon() {
+    close();
+    return commits.abandon();
+  }
+
+  /** Whether every frame so far is committed. */
+  public boolean isSettled() {
+    return !draining.get() && commits.isEmpty();
+  }
+
+  /** Whether writes are waiting for nothing but this copy's disk. */
+  public boolean awaitsOwnDisk() {
+    return commits.awaitsOwnDisk();
   }
 
   private void wake() {
@@ -63,22 +112,20 @@ final class GroupCommit {
     }
   }
 
-  Appender appender() {
-    return appender;
-  }
-
-  long durableOffset() {
-    return durableOffset;
-  }
-
   /** A failure ends the process, since nothing can be known of a write whose sync failed. */
   private void drain() throws IOException {
     do {
       while (!waiting.isEmpty()) {
         for (Append next = waiting.poll(); next != null; next = waiting.poll()) {
-          encode(next);
+          if (closed) {
+            next.abandoned(false);
+          } else {
+            encode(next);
+          }
         }
-        commit();
+        if (!encoded.isEmpty()) {
+          commit();
+        }
       }
       // A busy log needs no marks, because each frame shows that the one before was synced.
       appender.markSynced();
@@ -99,16 +146,18 @@ final class GroupCommit {
   }
 
   private void commit() {
-    long began = loop.nanos();
-    appender.append(buffer, out.getTotalBytesWritten(), offset, fencePosition);
-    syncNanos.accept(loop.nanos() - began);
-    durableOffset = offset;
-    // The engine's queue comes first, so that a read sent after an answer waits for the records.
-    CompletableFuture<Void> applied = sink.apply(changes, offset);
-    for (Append append : encoded) {
-      append.synced(applied);
+    int length = out.getTotalBytesWritten();
+    commits.add(new CommitQueue.Entry(offset, changes, encoded));
+    if (followers != null) {
+      // The followers sync while this copy does.
+      ByteString records = ByteString.copyFrom(buffer, SegmentFile.FRAME_HEADER_BYTES, length);
+      followers.accept(new Frame(appender.offset(), offset, fencePosition, records));
     }
-    encoded.clear();
+    long began = loop.nanos();
+    appender.append(buffer, length, offset, fencePosition);
+    syncNanos.accept(loop.nanos() - began);
+    commits.synced(offset);
+    encoded = new ArrayList<>();
     changes = new ArrayList<>();
     out = emptyFrame();
   }

@@ -15,14 +15,21 @@ import java.util.List;
  * @param logId ties the segment files to this history
  */
 record History(int format, long logId, List<Epoch> epochs) {
-  static final int FORMAT = 1;
+  /** Format 1 had no epoch numbers, joined frames or records of senders. */
+  static final int FORMAT = 2;
+
+  private static final int OLDEST_FORMAT = 1;
   static final String FILE = "history.json";
 
-  /** The records that one process wrote: from just past {@code after} to the next epoch's. */
-  record Epoch(long id, long after) {}
+  /**
+   * The records that one primary wrote: from just past {@code after} to the next epoch's.
+   *
+   * @param number the authority's, which orders the epochs of a shard with several copies
+   */
+  record Epoch(long id, long after, long number) {}
 
   History {
-    Formats.check(format, FORMAT);
+    Formats.check(format == OLDEST_FORMAT ? FORMAT : format, FORMAT);
     checkArgument(epochs != null && !epochs.isEmpty(), "a history needs an epoch");
   }
 
@@ -39,6 +46,10 @@ record History(int format, long logId, List<Epoch> epochs) {
     return epochs.get(epochs.size() - 1);
   }
 
+  History withoutNewest() {
+    return new History(FORMAT, logId, List.copyOf(epochs.subList(0, epochs.size() - 1)));
+  }
+
   /** Adds an epoch, and if there are too many, forgets some that ended before the log's start. */
   History then(Epoch next, long logStart) {
     List<Epoch> kept = new ArrayList<>(epochs);
@@ -46,7 +57,7 @@ record History(int format, long logId, List<Epoch> epochs) {
     while (kept.size() > Lineage.MAX_EPOCHS && kept.get(1).after() < logStart) {
       kept.remove(0);
     }
-    return new History(format, logId, List.copyOf(kept));
+    return new History(FORMAT, logId, List.copyOf(kept));
   }
 
   /** The lineage of a log with this history, which continues the logs before it. */
@@ -54,7 +65,8 @@ record History(int format, long logId, List<Epoch> epochs) {
     List<Lineage.Span> spans = new ArrayList<>(earlier.spans());
     for (int i = 0; i < epochs.size(); i++) {
       long last = i + 1 < epochs.size() ? epochs.get(i + 1).after() : Long.MAX_VALUE;
-      spans.add(new Lineage.Span(epochs.get(i).id(), epochs.get(i).after(), last));
+      Epoch epoch = epochs.get(i);
+      spans.add(new Lineage.Span(epoch.id(), epoch.after(), last, epoch.number()));
     }
     return Lineage.of(spans);
   }

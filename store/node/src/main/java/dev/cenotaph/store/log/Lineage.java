@@ -2,6 +2,7 @@ package dev.cenotaph.store.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.Formats;
@@ -24,8 +25,12 @@ public record Lineage(int format, List<Span> spans) {
 
   public static final Lineage NONE = of(List.of());
 
-  /** An epoch's records come after one offset, and end at another. The newest may have no end. */
-  public record Span(long epochId, long after, long last) {}
+  /**
+   * An epoch's records come after one offset, and end at another. The newest may have no end.
+   *
+   * @param number the authority's; 0 in a shard that has only had one copy
+   */
+  public record Span(long epochId, long after, long last, long number) {}
 
   public Lineage {
     Formats.check(format, FORMAT);
@@ -38,11 +43,14 @@ public record Lineage(int format, List<Span> spans) {
 
   /** All that is known of a copy whose lineage is lost. */
   public static Lineage endingAt(LogMarker marker) {
-    return of(List.of(new Span(marker.logId(), 0, marker.offset())));
+    return of(List.of(new Span(marker.logId(), 0, marker.offset(), 0)));
   }
 
   public static Lineage from(List<EpochSpan> sent) {
-    return of(sent.stream().map(s -> new Span(s.getEpochId(), s.getAfter(), s.getLast())).toList());
+    return of(
+        sent.stream()
+            .map(s -> new Span(s.getEpochId(), s.getAfter(), s.getLast(), s.getNumber()))
+            .toList());
   }
 
   public List<EpochSpan> toMessages() {
@@ -53,6 +61,7 @@ public record Lineage(int format, List<Span> spans) {
                     .setEpochId(span.epochId())
                     .setAfter(span.after())
                     .setLast(span.last())
+                    .setNumber(span.number())
                     .build())
         .toList();
   }
@@ -77,18 +86,31 @@ public record Lineage(int format, List<Span> spans) {
     return of(
         spans.stream()
             .skip(Math.max(0, spans.size() - MAX_EPOCHS))
-            .map(s -> new Span(s.epochId(), Math.min(s.after(), end), Math.min(s.last(), end)))
+            .map(
+                s ->
+                    new Span(
+                        s.epochId(), Math.min(s.after(), end), Math.min(s.last(), end), s.number()))
             .toList());
   }
 
   /** This lineage, and then an epoch that begins at the marker and has written nothing. */
   public Lineage thenEmptyAt(LogMarker start) {
-    Span empty = new Span(start.logId(), start.offset(), start.offset());
+    Span empty = new Span(start.logId(), start.offset(), start.offset(), 0);
     return of(Stream.concat(spans.stream(), Stream.of(empty)).toList());
   }
 
+  public Span newest() {
+    return spans.get(spans.size() - 1);
+  }
+
+  /** The part of this lineage that ends with the first epoch to reach an offset. */
+  public Lineage until(long offset) {
+    int first = Iterables.indexOf(spans, span -> span.last() >= offset);
+    return of(spans.subList(0, first + 1)).through(offset);
+  }
+
   /** The epoch that wrote the record at this offset, or the first if there is no such record. */
-  long writerOf(long offset) {
+  public long writerOf(long offset) {
     int i = spans.size() - 1;
     while (i > 0 && spans.get(i).after() >= offset) {
       i--;

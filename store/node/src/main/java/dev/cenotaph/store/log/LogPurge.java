@@ -80,6 +80,7 @@ final class LogPurge {
   }
 
   private void rewrite(long sequence, long after, long last, Set<Long> needed) throws IOException {
+    int cuts = segments.cuts();
     while (!appender.leave(sequence)) {
       throttle.pause();
     }
@@ -105,7 +106,7 @@ final class LogPurge {
       copy.writeSyncMark(copy.size(), end);
       copy.sync();
     }
-    segments.replaceByDraft(sequence);
+    segments.replaceByDraft(sequence, cuts);
   }
 
   /** Visits the frames between two offsets. Returns false if told to stop. */

@@ -50,6 +50,11 @@ public final class LogReader implements AutoCloseable {
     return frames;
   }
 
+  /** The end of the last frame that it has returned. */
+  public long offset() {
+    return after;
+  }
+
   /** Whether the last {@link #read} stopped short of the end that it saw. */
   public boolean behind() {
     return after < end;

@@ -9,6 +9,7 @@ import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frame header's CRC also covers the log id, which no client knows, so the bytes of a value
  * cannot pass for a frame. A frame that holds no offsets is a sync mark; see {@link RecordScan}.
+ *
+ * <p>A follower syncs several frames at once. All but the first then have another magic number,
+ * since they do not show that the frames before them were synced.
  */
 final class SegmentFile implements AutoCloseable, Framing {
   static final int FIRST_FRAME = 24;
@@ -30,6 +34,7 @@ final class SegmentFile implements AutoCloseable, Framing {
   private static final int MAGIC = 0x43454e4c;
   private static final int VERSION = 1;
   private static final int FRAME_MAGIC = 0xf7a3e0c1;
+  private static final int JOINED_FRAME_MAGIC = 0xf7a3e0c2;
   private static final int LENGTH_AT = 4;
   private static final int RECORDS_CRC_AT = 32;
   private static final int HEADER_CRC_AT = 36;
@@ -191,14 +196,21 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   @Override
   public long length(ByteBuffer bytes, int at) {
+    int magic = bytes.getInt(at);
     boolean sound =
-        bytes.getInt(at) == FRAME_MAGIC && bytes.getInt(at + HEADER_CRC_AT) == headerCrc(bytes, at);
+        (magic == FRAME_MAGIC || magic == JOINED_FRAME_MAGIC)
+            && bytes.getInt(at + HEADER_CRC_AT) == headerCrc(bytes, at);
     return sound ? FRAME_HEADER_BYTES + (long) bytes.getInt(at + LENGTH_AT) : -1;
   }
 
   @Override
   public boolean checksHeaders() {
     return true;
+  }
+
+  @Override
+  public boolean followsSync(ByteBuffer bytes, int at) {
+    return bytes.getInt(at) == FRAME_MAGIC;
   }
 
   @Override
@@ -221,23 +233,41 @@ final class SegmentFile implements AutoCloseable, Framing {
    */
   void writeFrame(byte[] buffer, Header header) {
     ByteBuffer frame = ByteBuffer.wrap(buffer, 0, padded(header.length()));
-    frame.putInt(FRAME_MAGIC).putInt(header.length());
-    frame.putLong(header.after()).putLong(header.last()).putLong(header.fencePosition());
-    frame.putInt(header.crc()).putInt(headerCrc(frame, 0));
+    put(FRAME_MAGIC, header, frame);
     Arrays.fill(buffer, FRAME_HEADER_BYTES + header.length(), frame.limit(), (byte) 0);
     file.write(frame.rewind(), header.position());
   }
 
+  private void put(int magic, Header header, ByteBuffer into) {
+    int at = into.position();
+    into.putInt(magic).putInt(header.length());
+    into.putLong(header.after()).putLong(header.last()).putLong(header.fencePosition());
+    into.putInt(header.crc()).putInt(headerCrc(into, at));
+  }
+
+  /** The bytes of frames that one sync will cover, for any place in any segment of this log. */
+  byte[] encodeTogether(List<Frame> frames) {
+    byte[] bytes = new byte[frames.stream().mapToInt(each -> padded(each.records().size())).sum()];
+    int at = 0;
+    for (Frame frame : frames) {
+      int length = frame.records().size();
+      frame.records().copyTo(bytes, at + FRAME_HEADER_BYTES);
+      int crc = Checksum.of(ByteBuffer.wrap(bytes, at + FRAME_HEADER_BYTES, length));
+      var header = new Header(at, length, frame.after(), frame.last(), frame.fencePosition(), crc);
+      put(at == 0 ? FRAME_MAGIC : JOINED_FRAME_MAGIC, header, ByteBuffer.wrap(bytes).position(at));
+      at += padded(length);
+    }
+    return bytes;
+  }
+
+  void write(byte[] frames, long position) {
+    file.write(ByteBuffer.wrap(frames), position);
+  }
+
   /** Adds a frame at the end of a {@link #draft}, and returns the new end. */
   long append(Frame frame) {
-    int length = frame.records().size();
-    byte[] buffer = new byte[padded(length)];
-    frame.records().copyTo(buffer, FRAME_HEADER_BYTES);
-    int crc = Checksum.of(ByteBuffer.wrap(buffer, FRAME_HEADER_BYTES, length));
-    var header =
-        new Header(size(), length, frame.after(), frame.last(), frame.fencePosition(), crc);
-    writeFrame(buffer, header);
-    return header.end();
+    write(encodeTogether(List.of(frame)), size());
+    return size();
   }
 
   long size() {

@@ -4,11 +4,13 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class SegmentIndex {
   private final Disk folder;
   private final long logId;
   private final Multiset<Long> revisions = ConcurrentHashMultiset.create();
+  private final AtomicInteger cuts = new AtomicInteger();
 
   /** Each segment's sequence number, by the offset that its first frame comes after. */
   private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
@@ -79,6 +82,32 @@ final class SegmentIndex {
     file.truncate(tail.position());
     file.sync();
     return file;
+  }
+
+  /** Removes the sound frames past an offset, and says where the log now ends. */
+  synchronized Tail cutBack(long end) throws IOException {
+    cuts.incrementAndGet();
+    long sequence = holding(Math.max(start(), end - 1));
+    long position = SegmentFile.FIRST_FRAME;
+    try (SegmentFile file = open(sequence)) {
+      for (long offset = start(); offset != end; ) {
+        SegmentFile.Header header = file.header(position);
+        if (header == null || header.last() > end) {
+          throw file.damagedAt(position);
+        }
+        position = header.end();
+        offset = header.last();
+      }
+    }
+    var tail = new Tail(sequence, position, end, null);
+    sequences.values().removeIf(later -> later > sequence);
+    cutAt(tail).close();
+    return tail;
+  }
+
+  /** Rises before sound frames are removed from the end. */
+  int cuts() {
+    return cuts.get();
   }
 
   SegmentFile create(long sequence, long bytes) throws IOException {
@@ -146,12 +175,20 @@ final class SegmentIndex {
     return SegmentFile.draft(folder, DRAFT, logId, sequence);
   }
 
-  /** Puts the synced draft in a segment's place, unless that has been dropped meanwhile. */
-  void replaceByDraft(long sequence) {
-    folder.freeAfter(SegmentFile.name(sequence), () -> moveDraftTo(sequence));
+  /**
+   * Puts the synced draft in a segment's place, unless that has been dropped meanwhile.
+   *
+   * @param cutsBefore as {@link #cuts} was before the segment was read. After a cut, the draft
+   *     could bring back frames that were removed.
+   */
+  void replaceByDraft(long sequence, int cutsBefore) {
+    folder.freeAfter(SegmentFile.name(sequence), () -> moveDraftTo(sequence, cutsBefore));
   }
 
-  private synchronized boolean moveDraftTo(long sequence) {
+  private synchronized boolean moveDraftTo(long sequence, int cutsBefore) {
+    if (cutsBefore != cuts()) {
+      throw new UncheckedIOException(new IOException("The log was cut back during its purge"));
+    }
     if (!sequences.containsValue(sequence)) {
       return false;
     }

@@ -1,5 +1,7 @@
 package dev.cenotaph.store.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
@@ -8,10 +10,16 @@ import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One log folder. It can be read once it is open, and written once it has {@link #begin begun}. */
+/**
+ * One log folder. It can be read once it is open. A shard's only copy writes it once it has {@link
+ * #begin begun}. One of several calls {@link #prepare}, and then leads and follows by turns, making
+ * every call that changes the log's end on the writer's loop.
+ */
 public final class WriteLog implements AutoCloseable {
   /** How far past every known offset a log starts that replaces a lost one. */
   public static final long OFFSETS_SKIPPED = 1L << 40;
@@ -35,7 +43,8 @@ public final class WriteLog implements AutoCloseable {
   private final Lineage earlier;
   private volatile History history;
   private volatile Lineage lineage;
-  private volatile @Nullable GroupCommit writer;
+  private volatile @Nullable Appender appender;
+  private final AtomicLong committed = new AtomicLong();
 
   /** Opens a log, changing none of its records. */
   public WriteLog(LogFolder place) throws IOException {
@@ -64,10 +73,20 @@ public final class WriteLog implements AutoCloseable {
    */
   public static void create(
       LogFolder place, LogMarker start, Lineage earlier, RandomGenerator random) {
+    create(place, new History.Epoch(start.logId(), start.offset(), 0), earlier, random);
+  }
+
+  /** Creates an empty log that continues the last epoch of another copy's lineage. */
+  public static void createAtEndOf(Lineage lineage, LogFolder place, RandomGenerator random) {
+    Lineage.Span last = lineage.newest();
+    create(place, new History.Epoch(last.epochId(), last.last(), last.number()), lineage, random);
+  }
+
+  private static void create(
+      LogFolder place, History.Epoch first, Lineage earlier, RandomGenerator random) {
     String draftName = place.name() + ".new";
     Disk draft = place.parent().folder(draftName);
-    var first = new History.Epoch(start.logId(), start.offset());
-    var history = new History(History.FORMAT, random.nextLong(), List.of(first));
+    var history = new History(History.FORMAT, random.nextLong() | 1, List.of(first));
     SegmentFile.create(draft, history.logId(), 1, SegmentFile.FIRST_FRAME);
     history.write(draft);
     earlier.write(draft);
@@ -91,22 +110,107 @@ public final class WriteLog implements AutoCloseable {
     }
   }
 
-  /** Cuts off a torn write, starts a new epoch, and hands all later records to the sink. */
-  public void begin(ChangeSink sink, LogEnvironment env) throws IOException {
-    checkTail();
-    var appender = new Appender(segments, tail, env.sizes().segmentBytes(), env.preparer());
-    files.deleteAfter(tail.offset());
-    var epoch = new History.Epoch(newHistory(tail.offset(), env.random()).logId(), tail.offset());
-    History next = history.then(epoch, segments.start());
+  /** Cuts off a torn write, so that the log can be written. A second call does nothing. */
+  public void prepare(LogEnvironment env) throws IOException {
+    if (appender == null) {
+      checkTail();
+      appender = new Appender(segments, tail, env.sizes().segmentBytes(), env.preparer());
+      files.deleteAfter(tail.offset());
+    }
+  }
+
+  /** Starts an epoch in which this copy's own sync commits a record, and hands it to the sink. */
+  public GroupCommit begin(ChangeSink sink, LogEnvironment env) throws IOException {
+    prepare(env);
+    return lead(epochNumber(), null, sink, env);
+  }
+
+  /**
+   * Starts the epoch that the authority gave this number.
+   *
+   * @param followers is given each frame just before this copy syncs it
+   */
+  public GroupCommit lead(
+      long number, @Nullable Consumer<Frame> followers, ChangeSink sink, LogEnvironment env) {
+    long end = durableOffset();
+    files.deleteAfter(end);
+    enter(new Lineage.Span(newHistory(end, env.random()).logId(), end, Long.MAX_VALUE, number));
+    var commits = new CommitQueue(end, sink, this::commit);
+    return new GroupCommit(appender(), files, commits, followers, env);
+  }
+
+  /** Durably starts an epoch, which must begin where the log ends. */
+  public void enter(Lineage.Span epoch) {
+    checkArgument(epoch.after() == durableOffset(), "An epoch must begin at the log's end");
+    var next = new History.Epoch(epoch.epochId(), epoch.after(), epoch.number());
+    keep(history.then(next, segments.start()));
+  }
+
+  /** Syncs frames from the primary, which must continue the log within its newest epoch. */
+  public void append(List<Frame> frames) {
+    checkArgument(frames.get(0).after() == durableOffset(), "Frames must continue the log");
+    appender().append(frames);
+  }
+
+  /** Says that no frame is expected soon. See {@link Appender#markSynced}. */
+  public void markSynced() {
+    appender().markSynced();
+  }
+
+  /**
+   * Removes all but the first {@code epochsKept} of {@link #epochs}, and the frames past an offset.
+   * An epoch's frames go before its entry does, so a crash leaves a log that it once was.
+   */
+  public void cutBack(int epochsKept, long end) throws IOException {
+    checkArgument(end >= committedOffset(), "A committed record must not be cut");
+    while (history.epochs().size() > epochsKept) {
+      cutFrames(history.newest().after());
+      keep(history.withoutNewest());
+    }
+    cutFrames(end);
+    files.deleteAfter(end);
+    files.syncFolder();
+  }
+
+  private void cutFrames(long end) throws IOException {
+    if (end < durableOffset()) {
+      appender().cutBack(end);
+    }
+  }
+
+  private void keep(History next) {
     next.write(folder);
     history = next;
     lineage = next.after(earlier);
-    writer = new GroupCommit(appender, tail.offset(), files, sink, env);
   }
 
-  /** Queues records, in the order of the calls. The caller bounds how many it has waiting. */
-  public void append(Append append) {
-    Objects.requireNonNull(writer, "the log has not begun").submit(append);
+  private Appender appender() {
+    return Objects.requireNonNull(appender, "the log is not prepared");
+  }
+
+  /** Says that no primary will ever cut the records up to here. */
+  public void commit(long offset) {
+    committed.accumulateAndGet(offset, Math::max);
+  }
+
+  /** How far the log is known, since this process started, to be committed. */
+  public long committedOffset() {
+    return committed.get();
+  }
+
+  /** Drawn when the log was created, so it tells a log from the one that replaces it. */
+  public long id() {
+    return history.logId();
+  }
+
+  /** The authority's number for the newest epoch. */
+  public long epochNumber() {
+    return history.newest().number();
+  }
+
+  /** The end of the {@link #lineage}: the epochs since this log was created. */
+  public List<Lineage.Span> epochs() {
+    return history.after(Lineage.NONE).spans();
   }
 
   /** The id that a data folder records as it applies this log. */
@@ -134,8 +238,8 @@ public final class WriteLog implements AutoCloseable {
   }
 
   public long durableOffset() {
-    GroupCommit current = writer;
-    return current == null ? tail.offset() : current.durableOffset();
+    Appender current = appender;
+    return current == null ? tail.offset() : current.offset();
   }
 
   /** The offset that the oldest record comes after. */
@@ -175,6 +279,11 @@ public final class WriteLog implements AutoCloseable {
     return new LogReader(segments, this::durableOffset, offset);
   }
 
+  /** The same, but only as far as the log is committed. */
+  public LogReader readCommittedAfter(long offset) {
+    return new LogReader(segments, this::committedOffset, offset);
+  }
+
   public ValueFiles valueFiles() {
     return files;
   }
@@ -189,7 +298,9 @@ public final class WriteLog implements AutoCloseable {
    * ones are left. One thread calls this and {@link #bytesAfter}.
    */
   public void dropThrough(long offset, long keepBytes) {
-    while (segments.secondStart() <= offset && bytesAfter(segments.secondStart()) >= keepBytes) {
+    // A committed frame always stays, so that cutting off the others never leaves the log empty.
+    long through = epochNumber() == 0 ? offset : offset - 1;
+    while (segments.secondStart() <= through && bytesAfter(segments.secondStart()) >= keepBytes) {
       segments.dropOldest();
     }
     files.deleteThrough(startOffset());
@@ -208,15 +319,14 @@ public final class WriteLog implements AutoCloseable {
    * blocks, alongside every other call but {@link #close}, and one thread at a time may call.
    */
   public void purge(long through, Tombstones tombstones, Throttle throttle) throws IOException {
-    Appender appender = Objects.requireNonNull(writer, "the log has not begun").appender();
-    Io.checked(() -> new LogPurge(segments, appender, files, tombstones, throttle).run(through));
+    Io.checked(() -> new LogPurge(segments, appender(), files, tombstones, throttle).run(through));
   }
 
   /** Closes the files, once the loops that it began with have finished their tasks. */
   @Override
   public void close() {
-    if (writer != null) {
-      writer.appender().close();
+    if (appender != null) {
+      appender.close();
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.primary;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.store.log.Append;
+import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.NotPrimaryException;
@@ -21,9 +22,9 @@ final class Acks {
   private final Semaphore room = new Semaphore(MAX_UNAPPLIED);
 
   /** Completes with the ids that name no job of this log, once the others are durable. */
-  CompletableFuture<List<Long>> log(List<Long> jobIds, WriteLog log) {
+  CompletableFuture<List<Long>> log(List<Long> jobIds, WriteLog log, GroupCommit writer) {
     JobIds ids = new JobIds(log.lineage());
-    long end = log.durableOffset();
+    long end = log.committedOffset();
     List<Long> known = new ArrayList<>(jobIds.size());
     List<Long> unknown = new ArrayList<>();
     for (long id : jobIds) {
@@ -37,15 +38,15 @@ final class Acks {
     if (known.isEmpty()) {
       return CompletableFuture.completedFuture(unknown);
     }
-    return append(known, Change.Ack::new, log).thenApply(durable -> unknown);
+    return append(known, Change.Ack::new, writer).thenApply(durable -> unknown);
   }
 
   /** Completes once it is committed that the jobs at these offsets are dead letters. */
-  CompletableFuture<Void> deadLetter(List<Long> offsets, WriteLog log) {
+  CompletableFuture<Void> deadLetter(List<Long> offsets, GroupCommit log) {
     return append(offsets, Change.DeadLetter::new, log);
   }
 
-  private CompletableFuture<Void> append(List<Long> offsets, Fate fate, WriteLog log) {
+  private CompletableFuture<Void> append(List<Long> offsets, Fate fate, GroupCommit log) {
     if (!room.tryAcquire(offsets.size())) {
       return CompletableFuture.failedFuture(
           new GateClosedException(

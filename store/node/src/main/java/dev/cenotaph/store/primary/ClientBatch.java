@@ -10,14 +10,14 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.log.Append;
-import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.log.GroupCommit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** A client's writes on their way through the gate and into the log. */
-public record ClientBatch(List<Write> writes, Answers answers, WriteLog log, Repeats repeats)
+public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, Repeats repeats)
     implements Writes<Write> {
   /** A staged value is charged too, which bounds how many of them can wait. */
   @Override

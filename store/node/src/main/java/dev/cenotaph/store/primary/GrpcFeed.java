@@ -3,9 +3,9 @@ package dev.cenotaph.store.primary;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.ReplicationWire;
+import dev.cenotaph.store.replication.FeedSource;
 import dev.cenotaph.store.replication.FeedStream;
 import dev.cenotaph.store.replication.LogFeed;
-import dev.cenotaph.store.replication.PrimaryLog;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.LogPiece;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -25,7 +25,7 @@ final class GrpcFeed implements FeedStream {
 
   /** To be called before the call's handler returns. */
   static void start(
-      PrimaryLog log, LogMarker from, ServerCallStreamObserver<LogPiece> call, Runnable ended) {
+      FeedSource log, LogMarker from, ServerCallStreamObserver<LogPiece> call, Runnable ended) {
     var stream = new GrpcFeed(call, ended);
     var feed = new LogFeed(log, from, stream.loop, stream);
     call.setOnReadyHandler(feed::wake);

@@ -16,7 +16,7 @@ public final class Primaries {
 
   /** Each serves the whole node, and finds a call's copy with {@link #of}. */
   public List<BindableService> services() {
-    return List.of(new ReplicationService(this));
+    return List.of(new ReplicationService(this), new CopiesService(this));
   }
 
   /** Throws UNAVAILABLE if the node has no copy of the shard, which it may yet be given. */

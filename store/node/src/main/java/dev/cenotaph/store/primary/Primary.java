@@ -2,6 +2,7 @@ package dev.cenotaph.store.primary;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -16,16 +17,20 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.log.GroupCommit;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node that takes clients' writes. */
+/** A copy of a shard in a store that takes clients' writes, which it does while it leads. */
 public final class Primary implements NodeRole {
   private final CopyContext context;
   private final WriteChecks checks;
@@ -50,42 +55,60 @@ public final class Primary implements NodeRole {
 
   @Override
   public CompletableFuture<Void> confirmPrimary() {
-    return CompletableFuture.completedFuture(null);
+    return current.log().confirmPrimary();
   }
 
   @Override
-  public String primary() {
-    return context.identity().node();
+  public @Nullable String primary() {
+    return current.log().primary();
   }
 
   @Override
   public ShardWriter writer() {
-    return this::write;
+    PrimaryIncarnation now = current;
+    GroupCommit log = now.log().writer();
+    if (now.log().loss() == null) {
+      return (writes, outcomes) -> write(now, log, writes, outcomes);
+    }
+    // It has taken no write, so a stream may as well go on once the log is repaired.
+    Supplier<ShardWriter> repaired = Suppliers.memoize(this::writer);
+    return (writes, outcomes) -> {
+      if (current == now) {
+        write(now, null, writes, outcomes);
+      } else {
+        repaired.get().write(writes, outcomes);
+      }
+    };
   }
 
-  private void write(List<Write> writes, Outcomes outcomes) {
-    PrimaryIncarnation now = current;
-    WriteLog log = now.log().sound();
+  private void write(
+      PrimaryIncarnation now, @Nullable GroupCommit log, List<Write> writes, Outcomes outcomes) {
     Answers answers = new Answers(outcomes);
     List<Write> sound = checks.sound(writes, answers);
     if (sound.isEmpty()) {
       return;
     }
-    if (log == null) {
+    if (now.log().loss() != null) {
       answers.turnAway(sound, TurnedAway.Cause.OVERLOADED, whyOut(now));
+    } else if (log == null || log.isClosed()) {
+      answers.notPrimary(sound);
     } else {
-      now.store().fencing().gate().write(new ClientBatch(sound, answers, log, now.repeats()));
+      now.store().fencing().gate().write(new ClientBatch(sound, answers, log, now.repeats(log)));
     }
   }
 
   @Override
   public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
     PrimaryIncarnation now = current;
-    WriteLog log = now.log().sound();
-    return log == null || !now.store().opened()
+    WriteLog log = now.log().log();
+    GroupCommit writer = now.log().writer();
+    if (writer == null && now.log().loss() == null) {
+      return CompletableFuture.failedFuture(new NotPrimaryException());
+    }
+    return log == null || writer == null || !now.store().opened()
         ? CompletableFuture.failedFuture(
             new GateClosedException(GateClosedException.Kind.QUARANTINED, whyOut(now)))
-        : now.acks().log(jobIds, log);
+        : now.acks().log(jobIds, log, writer);
   }
 
   private static String whyOut(PrimaryIncarnation now) {
@@ -94,7 +117,31 @@ public final class Primary implements NodeRole {
 
   @Override
   public RepairReport acceptLoss(RepairOptions options) throws IOException {
-    checkState(current.log().loss() != null, "This node has not lost its log");
+    boolean alone = current.log().loss() != null;
+    if (!alone) {
+      checkState(
+          current.log().gap() != null,
+          "This node has not lost its log, and its shard has not stopped");
+      String better = current.log().betterCopy().join();
+      checkState(better == null, "%s holds more of the shard, so accept the loss there", better);
+    }
+    WriteLog kept = current.log().log();
+    RepairReport report =
+        kept == null
+            ? repair(options)
+            : new RepairReport(
+                new RepairReport.Copy(context.identity().node(), null, kept.durableOffset()),
+                List.of(),
+                List.of(),
+                0,
+                null);
+    if (!alone) {
+      current.log().acceptLoss();
+    }
+    return report;
+  }
+
+  private RepairReport repair(RepairOptions options) throws IOException {
     Repair repair = new Repair(context, current, survivors, options);
     try {
       current.close();
@@ -109,7 +156,11 @@ public final class Primary implements NodeRole {
 
   @Override
   public void maintain() throws IOException {
-    WriteLog log = current.log().sound();
+    Lineage seeded = current.reseed().ready();
+    if (seeded != null) {
+      swapInSeed(seeded);
+    }
+    WriteLog log = current.log().log();
     StoreIncarnation store = current.store();
     if (log == null || !store.opened()) {
       return;
@@ -123,10 +174,20 @@ public final class Primary implements NodeRole {
     }
   }
 
+  private void swapInSeed(Lineage primary) {
+    try {
+      current.close();
+      Reseed.swapIn(context, primary);
+      current = new PrimaryIncarnation(context);
+    } catch (IOException | RuntimeException e) {
+      Fatal.halt("Cannot replace the data folder", e);
+    }
+  }
+
   @Override
   public StoreStatus status() {
     PrimaryIncarnation now = current;
-    WriteLog log = now.log().sound();
+    WriteLog log = now.log().log();
     long applied = now.store().applier().offset();
     return new StoreStatus(
         now.notServing(),

@@ -7,21 +7,28 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.InboundFiles;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
-record PrimaryFiles(CopyContext context, Supplier<@Nullable WriteLog> soundLog)
-    implements InboundFiles {
+record PrimaryFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
+  @Override
+  public void awaitApplied(Throttle throttle) {
+    BooleanSupplier applied = copyLog.tailApplied();
+    while (!applied.getAsBoolean() || context.data().isBeingReplaced()) {
+      throttle.pause();
+    }
+  }
+
   @Override
   public void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
       throws IOException {
-    WriteLog log = soundLog.get();
+    WriteLog log = copyLog.log();
     if (log == null) {
       throw new IOException("The node has no sound log, so it cannot purge");
     }
@@ -38,7 +45,7 @@ record PrimaryFiles(CopyContext context, Supplier<@Nullable WriteLog> soundLog)
 
   @Override
   public Positions purgedOf(Positions inData) throws IOException {
-    return inData.intersect(mark().read());
+    return context.data().isBeingReplaced() ? Positions.NONE : inData.intersect(mark().read());
   }
 
   private PurgeMark mark() {

@@ -47,7 +47,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
   @Override
   public void follow(Position from, StreamObserver<LogPiece> stream) {
-    PrimaryIncarnation primary = admit(forReplica(from.getShard()));
+    PrimaryIncarnation primary = admit(forReplica(from.getShard()), false);
     GrpcFeed.start(
         primary.log(), marker(from), (ServerCallStreamObserver<LogPiece>) stream, calls::release);
   }
@@ -56,15 +56,23 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   public void seed(Position from, StreamObserver<BackupPiece> stream) {
     Primary copy = primaries.of(from.getShard());
     CopyContext context = copy.context();
-    if (!context.peers().isOtherCopy(Callers.require(Role.NODE).name(), from.getShard())) {
+    boolean toCopy =
+        context.peers().isOtherCopy(Callers.require(Role.NODE).name(), from.getShard());
+    if (!toCopy) {
       context.peers().requireReplica(from.getShard());
     }
-    PrimaryIncarnation primary = admit(copy);
+    PrimaryIncarnation primary = admit(copy, toCopy);
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
         () -> {
           try {
-            sendBackup(context, primary, marker(from), out);
+            // A copy gets a new one, which leaves it the least log to catch up on.
+            if (toCopy || !canSeed(context, primary, marker(from))) {
+              CompletableFuture.runAsync(
+                      () -> Io.call(primary.store()::backupAsItIs), context.upkeep())
+                  .join();
+            }
+            sendBackup(context, out);
             stream.onCompleted();
           } catch (StatusRuntimeException e) {
             stream.onError(e);
@@ -78,14 +86,14 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         });
   }
 
-  private static void sendBackup(
-      CopyContext context, PrimaryIncarnation primary, LogMarker from, Outbound<BackupPiece> out)
-      throws IOException {
+  private static boolean canSeed(CopyContext context, PrimaryIncarnation primary, LogMarker from)
+      throws ReplicationException {
     WriteLog log = primary.log().forReplicas();
-    if (!LogFeed.canSeed(log, from, context.backups().newest().map(Backup::snapshot))) {
-      CompletableFuture.supplyAsync(() -> Io.call(primary.store()::backup), context.upkeep())
-          .join();
-    }
+    return LogFeed.canSeed(log, from, context.backups().newest().map(Backup::snapshot));
+  }
+
+  private static void sendBackup(CopyContext context, Outbound<BackupPiece> out)
+      throws IOException {
     Backup backup = context.backups().pinNewest().orElseThrow();
     try {
       FolderTransfer.send(backup.data(), out::send);
@@ -119,15 +127,21 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return donation;
   }
 
-  /** Takes a permit for a call that streams. A call that would fail at once gets no thread. */
-  private PrimaryIncarnation admit(Primary copy) {
-    if (!copy.context().identity().node().equals(copy.primary())) {
+  /**
+   * Takes a permit for a call that streams. A call that would fail at once gets no thread.
+   *
+   * @param toCopy whether a copy calls, which the primary may need before it can serve
+   */
+  private PrimaryIncarnation admit(Primary copy, boolean toCopy) {
+    if (toCopy && !copy.context().identity().node().equals(copy.primary())) {
       throw ReplicationWire.status(
           new ReplicationException(ReplicationException.Kind.AWAY, "It does not lead the shard"));
     }
     PrimaryIncarnation primary = copy.current();
     try {
-      primary.log().forReplicas();
+      if (!toCopy) {
+        primary.log().forReplicas();
+      }
     } catch (ReplicationException e) {
       throw ReplicationWire.status(e);
     }

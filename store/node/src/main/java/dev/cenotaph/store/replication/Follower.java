@@ -6,7 +6,6 @@ import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.ValueFiles;
-import dev.cenotaph.store.v1.LogFrame;
 import dev.cenotaph.store.v1.LogPiece;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -188,10 +187,6 @@ public final class Follower {
     trouble = why;
   }
 
-  private static Frame frame(LogFrame sent) {
-    return new Frame(sent.getAfter(), sent.getLast(), sent.getFencePosition(), sent.getRecords());
-  }
-
   /** One connection to the primary's feed. */
   private final class Stream implements PrimaryLink.Receiver {
     private static final long UNKNOWN = -1;
@@ -263,7 +258,7 @@ public final class Follower {
         files.receive(piece.getValueOffset(), piece.getValue());
       }
       if (piece.getFramesCount() > 0) {
-        replayer.replay(piece.getFramesList().stream().map(Follower::frame).toList(), files);
+        replayer.replay(piece.getFramesList().stream().map(Frame::from).toList(), files);
       }
       trouble = null;
       // A heartbeat clears no obstacle while records wait, since the next of them may fail again.

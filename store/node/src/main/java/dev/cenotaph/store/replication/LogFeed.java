@@ -10,7 +10,6 @@ import dev.cenotaph.store.log.LogTrimmedException;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.ReplicationException.Kind;
-import dev.cenotaph.store.v1.LogFrame;
 import dev.cenotaph.store.v1.LogPiece;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends one replica the log, as it lies in the files. It polls, so the write path does nothing for
- * replicas, and a slow one holds no more than one batch in memory here.
+ * Sends one replica the committed log, as it lies in the files. It polls, so the write path does
+ * nothing for replicas, and a slow one holds no more than one batch in memory here.
  */
 public final class LogFeed {
   private static final Duration POLL = Duration.ofMillis(25);
   private static final int POLLS_PER_HEARTBEAT = 20;
 
-  private final PrimaryLog primary;
+  private final FeedSource primary;
   private final LogMarker from;
   private final Loop loop;
   private final FeedStream out;
@@ -38,7 +37,7 @@ public final class LogFeed {
   private boolean awaitingRoom;
 
   /** The loop reads the disk, so it should be this feed's own. */
-  public LogFeed(PrimaryLog primary, LogMarker from, Loop loop, FeedStream out) {
+  public LogFeed(FeedSource primary, LogMarker from, Loop loop, FeedStream out) {
     this.primary = primary;
     this.from = from;
     this.loop = loop;
@@ -85,6 +84,8 @@ public final class LogFeed {
       } else if (sender == null) {
         sender = greet(log);
         loop.execute(this::step);
+      } else if (sender.epochId != log.epochId()) {
+        end(new ReplicationException(Kind.AWAY, "The primary has begun another epoch"));
       } else if (!out.isReady()) {
         awaitingRoom = true;
       } else if (sender.sendNext()) {
@@ -126,7 +127,7 @@ public final class LogFeed {
   }
 
   private static LogPiece.Builder piece(WriteLog log) {
-    return LogPiece.newBuilder().setEpochId(log.epochId()).setDurableOffset(log.durableOffset());
+    return LogPiece.newBuilder().setEpochId(log.epochId()).setDurableOffset(log.committedOffset());
   }
 
   private static ReplicationException diverged() {
@@ -137,6 +138,7 @@ public final class LogFeed {
   /** Reads a batch of frames, sends their side files, and then sends the frames. */
   private final class Sender {
     private final WriteLog log;
+    private final long epochId;
     private final ValueFiles files;
     private final LogReader reader;
     private final Queue<Long> unsentValues = new ArrayDeque<>();
@@ -147,8 +149,9 @@ public final class LogFeed {
 
     Sender(WriteLog log) {
       this.log = log;
+      epochId = log.epochId();
       files = log.valueFiles();
-      reader = log.readAfter(from.offset());
+      reader = log.readCommittedAfter(from.offset());
     }
 
     /** Sends at most one piece, and says whether more is waiting. */
@@ -185,12 +188,7 @@ public final class LogFeed {
       }
       LogPiece.Builder message = piece(log);
       for (Frame frame : frames) {
-        message.addFrames(
-            LogFrame.newBuilder()
-                .setAfter(frame.after())
-                .setLast(frame.last())
-                .setFencePosition(frame.fencePosition())
-                .setRecords(frame.records()));
+        message.addFrames(frame.toMessage());
       }
       out.send(message.build());
       frames = List.of();

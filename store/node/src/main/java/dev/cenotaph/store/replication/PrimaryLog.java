@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.log.ChangeSink;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogReader;
@@ -21,11 +22,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A primary's log for the length of one start. It rolls the data forward, checks the log against
- * the authority's record, has its own epoch recorded, and only then lets the node serve. If a step
- * shows that writes are lost, the node stays out. Any thread may call.
+ * The log of a shard's only copy, for the length of one start. It rolls the data forward, checks
+ * the log against the authority's record, has its own epoch recorded, and only then lets the node
+ * serve. If a step shows that writes are lost, the node stays out. Any thread may call.
  */
-public final class PrimaryLog implements AutoCloseable {
+public final class PrimaryLog implements FeedSource, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryLog.class);
 
   /** A disk that is put back by less than this may go unnoticed. Each mark costs a Raft commit. */
@@ -46,9 +47,11 @@ public final class PrimaryLog implements AutoCloseable {
   private final Loop loop;
   private final Duration markInterval;
   private final CompletableFuture<Void> lastMark = new CompletableFuture<>();
-  private volatile Stage stage = Stage.ROLLING_FORWARD;
+  private final CompletableFuture<Void> serving = new CompletableFuture<>();
+  private volatile Stage stage = Stage.AWAITING_AUTHORITY;
   private volatile @Nullable String loss;
   private volatile boolean stopped;
+  private volatile @Nullable GroupCommit writer;
 
   // These belong to the loop.
   private @Nullable LogReader reader;
@@ -73,13 +76,24 @@ public final class PrimaryLog implements AutoCloseable {
    */
   public void begin(ChangeSink sink, LogEnvironment env) throws IOException {
     if (log != null && log.tailDamage() == null) {
-      log.begin(sink, env);
+      writer = log.begin(sink, env);
     }
+  }
+
+  /** Null unless the log has begun. */
+  public @Nullable GroupCommit writer() {
+    return writer;
+  }
+
+  /** Completes, on the loop, once the log has proved to be current. */
+  public CompletableFuture<Void> serving() {
+    return serving;
   }
 
   /** Rolls the data forward and opens it, in the background. Call it once, after {@link #begin}. */
   public void start(OpenData data, LogRegistry registry) {
     if (log != null) {
+      stage = Stage.ROLLING_FORWARD;
       var start = new Start(log, data, registry);
       later(start::rollForward);
     }
@@ -90,7 +104,7 @@ public final class PrimaryLog implements AutoCloseable {
     return loss == null && !stopped ? log : null;
   }
 
-  /** The log, if replicas may copy it. Until the node serves, it may yet prove to be an old one. */
+  @Override
   public WriteLog forReplicas() throws ReplicationException {
     WriteLog sound = sound();
     if (loss != null) {
@@ -229,10 +243,12 @@ public final class PrimaryLog implements AutoCloseable {
 
     private void serve(LogWitness marks) {
       witness = marks;
+      log.commit(log.durableOffset());
       data.followOn(log.epochId());
       data.open();
       stage = Stage.SERVING;
       keepRecording(marks);
+      serving.complete(null);
     }
 
     private void keepRecording(LogWitness marks) {

@@ -49,6 +49,11 @@ public final class Replayer {
     return offset;
   }
 
+  /** Says that the records up to here have reached the engine another way. */
+  public void skipTo(long end) {
+    offset = end;
+  }
+
   /** Completes when every frame submitted so far is applied. */
   public CompletableFuture<Void> applied() {
     return newest;

@@ -74,10 +74,9 @@ class WriteLogTest {
     Random random = new Random(1);
     for (int start = 0; start < 4; start++) {
       try (Running running = begin()) {
-        WriteLog log = running.log();
         for (int i = 0; i < 100; i++) {
           append(
-              log,
+              running,
               1 + random.nextInt(5),
               offset ->
                   switch (random.nextInt(4)) {
@@ -96,10 +95,9 @@ class WriteLogTest {
   void aFrameKeepsTheHighestFencePositionSoFar() throws IOException {
     try (Running running = begin();
         LogReader reader = running.log().readAfter(0)) {
-      WriteLog log = running.log();
       for (long fencePosition : new long[] {7, 0, 9}) {
         var batch = new Batch(1, fencePosition, at -> put(at, 1), new CompletableFuture<>());
-        log.append(batch);
+        running.writer().append(batch);
         batch.durable().join();
       }
       assertThat(reader.read()).extracting(Frame::fencePosition).containsExactly(7L, 7L, 9L);
@@ -110,7 +108,7 @@ class WriteLogTest {
   void aBatchLargerThanAFrameIsAnsweredOnlyWhenAllOfItIsSynced() throws IOException {
     try (Running running = begin()) {
       WriteLog log = running.log();
-      append(log, 9, offset -> put(offset, 1 << 20));
+      append(running, 9, offset -> put(offset, 1 << 20));
       assertThat(log.durableOffset()).isEqualTo(9);
       assertThat(read(log, 0)).isEqualTo(synced);
     }
@@ -121,7 +119,7 @@ class WriteLogTest {
     try (Running running = begin(2 * DiskBudget.FREE_STEP_BYTES)) {
       WriteLog log = running.log();
       for (int i = 0; i < 30; i++) {
-        append(log, 1, offset -> put(offset, 200_000));
+        append(running, 1, offset -> put(offset, 200_000));
       }
       var purges =
           CompletableFuture.runAsync(
@@ -145,9 +143,8 @@ class WriteLogTest {
     Random random = new Random(2);
     for (int round = 0; round < 40; round++) {
       try (Running running = begin()) {
-        WriteLog log = running.log();
-        append(log, 2, offset -> put(offset, 50));
-        append(log, 3, offset -> put(offset, 200));
+        append(running, 2, offset -> put(offset, 50));
+        append(running, 3, offset -> put(offset, 200));
       }
       Located last = locate(synced.size());
       // A power cut may keep any part of an unsynced write, the later part without the earlier too.
@@ -178,9 +175,8 @@ class WriteLogTest {
     folder = dir.resolve("second");
     create(folder);
     try (Running running = begin()) {
-      WriteLog log = running.log();
       append(
-          log,
+          running,
           SegmentFile.ALIGNMENT,
           offset ->
               new Change.Put(offset, "s".repeat((int) offset), 1, "k", new Value.InMemory(frames)));
@@ -196,9 +192,8 @@ class WriteLogTest {
   @ValueSource(ints = {49, 50})
   void damageToAnyByteOfAnyFrameIsReportedAndNeverCutOff(int frame) throws IOException {
     try (Running running = begin(1 << 20)) {
-      WriteLog log = running.log();
       for (int i = 0; i < 50; i++) {
-        append(log, 1, offset -> put(offset, 10));
+        append(running, 1, offset -> put(offset, 10));
       }
     }
     Located victim = locate(frame);
@@ -261,7 +256,7 @@ class WriteLogTest {
     LogMarker later;
     try (Running running = begin()) {
       WriteLog log = running.log();
-      append(log, 5, offset -> put(offset, 10));
+      append(running, 5, offset -> put(offset, 10));
       copied = new LogMarker(log.epochId(), 5);
     }
     for (Path file : MoreFiles.listFiles(folder)) {
@@ -269,20 +264,21 @@ class WriteLogTest {
     }
     try (Running running = begin()) {
       WriteLog log = running.log();
-      append(log, 5, offset -> put(offset, 10));
+      append(running, 5, offset -> put(offset, 10));
       later = new LogMarker(log.epochId(), 10);
     }
     folder = copy;
     try (Running running = begin()) {
       WriteLog log = running.log();
-      append(log, 20, offset -> put(offset, 10));
+      append(running, 20, offset -> put(offset, 10));
       assertThat(log.fit(copied)).isEqualTo(WriteLog.Fit.FOLLOWS);
       assertThat(log.fit(later)).isEqualTo(WriteLog.Fit.DIVERGED);
       assertThat(log.fit(new LogMarker(copied.logId(), 10))).isEqualTo(WriteLog.Fit.DIVERGED);
     }
   }
 
-  private record Running(WriteLog log, LogThreads threads) implements AutoCloseable {
+  private record Running(WriteLog log, GroupCommit writer, LogThreads threads)
+      implements AutoCloseable {
     @Override
     public void close() {
       threads.close();
@@ -306,27 +302,27 @@ class WriteLogTest {
   private Running begin(long segmentBytes) throws IOException {
     WriteLog log = open();
     var threads = new LogThreads();
-    log.begin(
-        (changes, through) -> {
-          synced.addAll(changes);
-          return CompletableFuture.completedFuture(null);
-        },
-        threads.environment(segmentBytes, nanos -> {}));
-    return new Running(log, threads);
+    GroupCommit writer =
+        log.begin(
+            (changes, through) -> {
+              synced.addAll(changes);
+              return CompletableFuture.completedFuture(null);
+            },
+            threads.environment(segmentBytes, nanos -> {}));
+    return new Running(log, writer, threads);
   }
 
   private void fill(int frames) throws IOException {
     try (Running running = begin()) {
-      WriteLog log = running.log();
       for (int i = 0; i < frames; i++) {
-        append(log, 1, offset -> put(offset, 100));
+        append(running, 1, offset -> put(offset, 100));
       }
     }
   }
 
-  private static void append(WriteLog log, int size, LongFunction<Change> records) {
+  private static void append(Running running, int size, LongFunction<Change> records) {
     var batch = new Batch(size, 0, records, new CompletableFuture<>());
-    log.append(batch);
+    running.writer().append(batch);
     batch.durable().join();
   }
 

@@ -161,7 +161,7 @@ final class SimPrimary implements SimRole {
             world,
             process,
             rows,
-            log.sound(),
+            log.writer(),
             () -> {
               admitted.run();
               // A task takes no time, so the wait for the disk comes before it.

@@ -8,7 +8,7 @@ import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
-import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.primary.ClientBatch;
 import dev.cenotaph.store.primary.Repeats;
 import java.util.ArrayList;
@@ -21,12 +21,13 @@ final class SimWrites implements Writes<Write>, Outcomes {
   private final World world;
   private final StoreProcess process;
   private final List<Write> writes;
-  private final WriteLog log;
+  private final GroupCommit log;
   private final Runnable admitting;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final CompletableFuture<List<Verdict>> answer = new CompletableFuture<>();
 
-  SimWrites(World world, StoreProcess process, List<Row> rows, WriteLog log, Runnable admitting) {
+  SimWrites(
+      World world, StoreProcess process, List<Row> rows, GroupCommit log, Runnable admitting) {
     this.world = world;
     this.process = process;
     this.log = log;

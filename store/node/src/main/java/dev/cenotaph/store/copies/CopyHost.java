@@ -1,0 +1,20 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.store.log.Lineage;
+
+/** What a copy asks of the node around it. Any of its loops may call. */
+public interface CopyHost {
+  /** The data is about to take records of this lineage's later epochs. It may wait for the disk. */
+  void follow(Lineage lineage);
+
+  /**
+   * Asks for the copy's data and log to be replaced by a backup from the primary, and for a new
+   * {@link CopyLog} on them. It does not block, and is repeated for as long as the need lasts.
+   *
+   * @param lineage the primary's, which the backup must belong to
+   */
+  void seed(String primary, Lineage lineage);
+
+  /** Asks in the same way for a disk that was written off to be emptied. */
+  void wipe();
+}

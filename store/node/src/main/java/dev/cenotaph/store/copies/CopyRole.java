@@ -1,0 +1,354 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.ShardChannel;
+import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardChange;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.Echo;
+import dev.cenotaph.store.v1.Stance;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a shard's several copies, as follower, candidate and primary by turns. It keeps the latest
+ * epoch that it has heard of, and takes no part in earlier ones, which is all that a seal is. A
+ * seal needs no disk, because a copy that starts learns the epoch from the authority. Control loop
+ * only, except where it says otherwise.
+ */
+final class CopyRole implements Election.Owner {
+  static final Duration TICK = Duration.ofMillis(50);
+
+  /** How long a new shard waits for its first copy, so that the nodes share the primaries. */
+  private static final Duration FIRST_COPY_PATIENCE = Duration.ofSeconds(30);
+
+  /** A copy whose data is behind, or whose disk is written off, lets the others try first. */
+  private static final Duration RELUCTANCE = Duration.ofMillis(500);
+
+  private static final Duration NEAR_AUTHORITY = Duration.ofMillis(250);
+  private static final long HAND_OVER_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** What a role is made of. The log is null if it is lost, and the copy can then only seed. */
+  record Context(
+      Messenger peers,
+      @Nullable WriteLog log,
+      CopyLoops loops,
+      ShardChannel authority,
+      LogApplier.Target target,
+      Tombstones tombstones) {}
+
+  private final Messenger peers;
+  private final Loop loop;
+  private final ShardChannel authority;
+  private final CopyHost host;
+  private final PrimaryWatch watch;
+  private final Election election;
+  private final @Nullable LogKeeper keeper;
+
+  private volatile ShardState state;
+  private volatile long epoch;
+  private volatile @Nullable Reign reign;
+  private volatile boolean stopped;
+  private boolean leaving;
+  private long handedOverIn = -1;
+  private long handedOverAtNanos;
+  private long tickedAtNanos;
+
+  CopyRole(Context context, ShardState first) {
+    peers = context.peers();
+    loop = context.loops().control();
+    authority = context.authority();
+    host = context.target().host();
+    state = first;
+    epoch = first.getEpoch();
+    watch = new PrimaryWatch(loop::nanos);
+    election = new Election(loop, peers, this);
+    WriteLog log = context.log();
+    keeper = log == null ? null : new LogKeeper(log, context, this::epoch, this::resign);
+    watch.awaitAnother(patienceAtStart());
+    tickedAtNanos = loop.nanos();
+    loop.execute(this::tick);
+  }
+
+  private Duration patienceAtStart() {
+    String self = peers.self().getNode();
+    if (state.getInSyncCount() == 0) {
+      return state.getCopies(0).getNode().equals(self) ? Duration.ZERO : FIRST_COPY_PATIENCE;
+    }
+    return state.getInSync(0).getNode().equals(self) ? Duration.ZERO : PrimaryWatch.SILENCE;
+  }
+
+  /** The reign in which this copy takes requests, or null. Any thread may call. */
+  @Nullable Reign serving() {
+    Reign now = reign;
+    return now != null && now.isServing() ? now : null;
+  }
+
+  /** The node that leads, as far as this copy can tell. Any thread may call. */
+  @Nullable String primary() {
+    return reign != null ? peers.self().getNode() : watch.primary();
+  }
+
+  /** Why no copy can take over, or null. Any thread may call. */
+  @Nullable String gap() {
+    return election.gap();
+  }
+
+  /** See {@link LogKeeper#tailApplied}. Any thread may call. */
+  BooleanSupplier tailApplied() {
+    if (keeper == null || serving() != null) {
+      return () -> true;
+    }
+    BooleanSupplier applied = keeper.tailApplied();
+    return () -> serving() != null || applied.getAsBoolean();
+  }
+
+  Election election() {
+    return election;
+  }
+
+  @Override
+  public ShardState state() {
+    return state;
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public Stance stance() {
+    Stance.Builder stance = keeper == null ? Stance.newBuilder() : keeper.stance();
+    return stance.setHearsPrimary(primary() != null).build();
+  }
+
+  @Override
+  public CompletableFuture<Stance> settledStance() {
+    return keeper == null ? CompletableFuture.completedFuture(stance()) : keeper.settledStance();
+  }
+
+  @Override
+  public CompletableFuture<Void> change(ShardChange.Builder change) {
+    return authority
+        .change(change.setVersion(state.getVersion()).build())
+        .thenAcceptAsync(this::heard, loop);
+  }
+
+  void heard(ShardState newer) {
+    if (stopped || newer.getVersion() <= state.getVersion()) {
+      return;
+    }
+    state = newer;
+    raise(newer.getEpoch());
+    if (reign != null) {
+      reign.heard();
+    }
+  }
+
+  /** The reign ends first, so that whoever sees the new epoch finds the log free. */
+  private void raise(long later) {
+    if (later > epoch) {
+      resign();
+      epoch = later;
+      watch.awaitAnother(PrimaryWatch.SILENCE);
+    }
+  }
+
+  @Override
+  public void won(long claimed) {
+    if (keeper != null && !keeper.isDamaged() && !stopped) {
+      reign = new Reign(claimed, keeper, this, this::resign);
+    }
+  }
+
+  private void resign() {
+    Reign ended = reign;
+    if (ended != null) {
+      reign = null;
+      ended.end();
+      watch.awaitAnother(Duration.ZERO);
+    }
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    loop.schedule(TICK, this::tick);
+    long lateNanos = loop.nanos() - tickedAtNanos - TICK.toNanos();
+    tickedAtNanos = loop.nanos();
+    long stalledNanos = lateNanos > TICK.toNanos() ? lateNanos : 0;
+    watch.excuse(stalledNanos);
+    if (reign != null) {
+      reign.tick(stalledNanos);
+    }
+    election.tick();
+    seekPrimary();
+    if (isObsolete()) {
+      host.wipe();
+    }
+  }
+
+  /**
+   * A disk that is written off may hold the last copy of a write until the shard does without it.
+   */
+  private boolean isObsolete() {
+    String self = peers.self().getNode();
+    return Messenger.isWrittenOff(state, self)
+        && !state.getPrimary().isEmpty()
+        && state.getInSyncList().stream().noneMatch(member -> member.getNode().equals(self));
+  }
+
+  private void seekPrimary() {
+    if (leaving || isDamaged() || reign != null) {
+      return;
+    }
+    if (handedOverIn == epoch && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
+      election.claim();
+    } else if (watch.primary() != null) {
+      election.rest();
+    } else if (!election.underWay() && watch.leaderlessFor(Duration.ZERO)) {
+      election.canvass();
+      consider();
+    }
+  }
+
+  private void consider() {
+    boolean eager =
+        keeper != null
+            && keeper.isReady()
+            && !Messenger.isWrittenOff(state, peers.self().getNode());
+    if (!leaving && reign == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {
+      election.consider();
+    }
+  }
+
+  private boolean isDamaged() {
+    return keeper != null && keeper.isDamaged();
+  }
+
+  /** Any thread may call. Frames and their answers are dealt with on the caller's. */
+  void receive(CopyMessage message) {
+    if (stopped) {
+      return;
+    }
+    if (message.getEpoch() > epoch) {
+      loop.execute(
+          () -> {
+            raise(message.getEpoch());
+            receive(message);
+          });
+      return;
+    }
+    switch (message.getKindCase()) {
+      case GREETING, DELIVERY, HEARTBEAT -> fromPrimary(message);
+      case PROGRESS, ECHO, LOST_STREAM -> {
+        Reign now = reign;
+        if (now != null) {
+          now.receive(message);
+        }
+      }
+      default -> loop.execute(() -> aboutElection(message));
+    }
+  }
+
+  private void fromPrimary(CopyMessage message) {
+    String node = message.getFrom().getNode();
+    if (message.getEpoch() < epoch) {
+      if (message.hasHeartbeat()) {
+        // The answer's epoch tells it that it has been replaced.
+        peers.send(node, epoch, CopyMessage.newBuilder());
+      }
+      return;
+    }
+    watch.heard(node);
+    if (message.hasHeartbeat()) {
+      var echo =
+          Echo.newBuilder()
+              .setRound(message.getHeartbeat().getRound())
+              .setReachesAuthority(authority.authoritySilence().compareTo(NEAR_AUTHORITY) < 0);
+      peers.reply(message, CopyMessage.newBuilder().setEcho(echo));
+    }
+    if (message.getHeartbeat().getEchoOnly()) {
+      return;
+    }
+    if (keeper != null && !keeper.isDamaged()) {
+      keeper.offer(message);
+    } else {
+      LogReceiver.withoutLog(message, peers, host);
+    }
+  }
+
+  private void aboutElection(CopyMessage message) {
+    CopyProcess from = message.getFrom();
+    boolean current = message.getEpoch() == epoch;
+    if (stopped || isDamaged()) {
+      return;
+    }
+    switch (message.getKindCase()) {
+      case CANVASS -> {
+        if (current) {
+          watch.gone(from.getNode());
+        }
+        election.heard(from, message.getCanvass());
+        peers.send(from.getNode(), epoch, CopyMessage.newBuilder().setStance(stance()));
+        consider();
+      }
+      case STANCE -> {
+        election.heard(from, message.getStance());
+        consider();
+      }
+      case SEAL -> {
+        if (current) {
+          watch.heard(from.getNode());
+          settledStance().thenAccept(own -> answerSeal(message, own));
+        }
+      }
+      case SEALED -> election.sealed(from, message.getEpoch(), message.getSealed());
+      case HAND_OVER -> {
+        if (current) {
+          handedOverIn = epoch;
+          handedOverAtNanos = loop.nanos();
+          seekPrimary();
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** In a later epoch the log may have been cut back, and would say nothing of this one. */
+  private void answerSeal(CopyMessage seal, Stance own) {
+    if (seal.getEpoch() == epoch) {
+      peers.reply(seal, CopyMessage.newBuilder().setSealed(own));
+    }
+  }
+
+  void disconnected(String node) {
+    if (reign != null) {
+      reign.disconnected(node);
+    } else if (!stopped && node.equals(watch.primary())) {
+      watch.gone(node);
+      seekPrimary();
+    }
+  }
+
+  /** Completes once another copy has taken over, or none does so soon. It claims nothing again. */
+  CompletableFuture<Void> leave() {
+    leaving = true;
+    return reign == null ? CompletableFuture.completedFuture(null) : reign.stepDown();
+  }
+
+  void stop() {
+    stopped = true;
+    resign();
+    if (keeper != null) {
+      keeper.stop();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardState;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether some copies' logs between them hold all that a shard has committed.
+ *
+ * <p>Each committed frame is with a pair of the in-sync set. A member that has not restarted speaks
+ * for its pairs. One that has may be on an old disk, so then both must be heard. One with another
+ * log is not heard at all.
+ */
+record Coverage(ShardState state, Collection<CopyProcess> heard) {
+  boolean isComplete() {
+    return gap() == null;
+  }
+
+  /** Which writes may be missing, or null if none can be. */
+  @Nullable String gap() {
+    List<CopyProcess> set = state.getInSyncList();
+    if (set.size() == 1 && heard.stream().noneMatch(copy -> sameNode(copy, set.get(0)))) {
+      return "Only " + set.get(0).getNode() + " has held this shard";
+    }
+    int firsts = state.getAnyPair() ? set.size() : Math.min(1, set.size());
+    for (int i = 0; i < firsts; i++) {
+      CopyProcess one = set.get(i);
+      for (CopyProcess other : set.subList(i + 1, set.size())) {
+        if (!heard.contains(one) && !heard.contains(other) && !(hasLog(one) && hasLog(other))) {
+          return "Confirmed writes may be only with %s, which %s, and %s, which %s"
+              .formatted(one.getNode(), fate(one), other.getNode(), fate(other));
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean hasLog(CopyProcess member) {
+    return member.getLogId() != 0
+        && heard.stream()
+            .anyMatch(copy -> sameNode(copy, member) && copy.getLogId() == member.getLogId());
+  }
+
+  private String fate(CopyProcess member) {
+    if (hasLog(member)) {
+      return "has restarted and cannot show that its disk is current";
+    }
+    return heard.stream().anyMatch(copy -> sameNode(copy, member))
+        ? "has lost its log"
+        : "does not answer";
+  }
+
+  private static boolean sameNode(CopyProcess one, CopyProcess other) {
+    return one.getNode().equals(other.getNode());
+  }
+}

@@ -1,0 +1,244 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardChange;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.Stance;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A copy's attempts to take over. It first canvasses the others, which changes nothing, so a copy
+ * that is cut off or behind disturbs nobody. If it would win, it claims an epoch and seals them,
+ * and only those answers count for safety. No log is fetched: a copy that finds a better one hands
+ * over to it. Control loop only.
+ */
+final class Election {
+  private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+  private static final Comparator<Stance> BY_LOG =
+      Comparator.comparingLong(Stance::getLogEpoch).thenComparingLong(Stance::getLogEnd);
+
+  private static final long STANCE_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A follower answers a seal only after its disk has finished, which may be slow. */
+  private static final long SEAL_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** How long a gap must last before it is reported. The copies of a restart come up apart. */
+  private static final long STOPPED_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The copy around an election. */
+  interface Owner {
+    ShardState state();
+
+    /** The latest epoch that the copy has heard of. */
+    long epoch();
+
+    Stance stance();
+
+    /** The copy's stance once its log has stopped moving, on the control loop. */
+    CompletableFuture<Stance> settledStance();
+
+    /** Completes on the control loop, once {@link #state} shows the outcome. */
+    CompletableFuture<Void> change(ShardChange.Builder change);
+
+    void won(long epoch);
+  }
+
+  private record Answer(CopyProcess from, Stance stance, long atNanos) {}
+
+  private enum Stage {
+    IDLE,
+    CLAIMING,
+    SEALING
+  }
+
+  private final Loop loop;
+  private final Messenger peers;
+  private final Owner owner;
+  private final Map<String, Answer> stances = new TreeMap<>();
+  private final Map<String, Answer> seals = new TreeMap<>();
+  private Stage stage = Stage.IDLE;
+  private long claimed;
+  private long claimedAtNanos;
+  private boolean acceptsLoss;
+  private boolean reporting;
+  private long gapSinceNanos;
+  private volatile @Nullable String gap;
+
+  Election(Loop loop, Messenger peers, Owner owner) {
+    this.loop = loop;
+    this.peers = peers;
+    this.owner = owner;
+  }
+
+  /** Why no copy that this one hears could take over, or null. Any thread may call. */
+  @Nullable String gap() {
+    return gap;
+  }
+
+  boolean underWay() {
+    return stage != Stage.IDLE;
+  }
+
+  /** Says that the shard has a primary. */
+  void rest() {
+    stances.clear();
+    gap = null;
+    acceptsLoss = false;
+  }
+
+  void canvass() {
+    CopyMessage.Builder canvass = CopyMessage.newBuilder().setCanvass(owner.stance());
+    peers.others(owner.state()).forEach(node -> peers.send(node, owner.epoch(), canvass));
+  }
+
+  void heard(CopyProcess from, Stance stance) {
+    stances.put(from.getNode(), new Answer(from, stance, loop.nanos()));
+  }
+
+  /** Claims the shard if the stances so far say that this copy would win. */
+  void consider() {
+    if (underWay()) {
+      return;
+    }
+    stances.values().removeIf(answer -> loop.nanos() - answer.atNanos() > STANCE_LASTS_NANOS);
+    Answer own = new Answer(peers.self(), owner.stance(), loop.nanos());
+    List<Answer> leaderless =
+        Stream.concat(Stream.of(own), stances.values().stream())
+            .filter(answer -> !answer.stance().getHearsPrimary())
+            .toList();
+    boolean alone = leaderless.size() < 2 && !peers.isOnly(owner.state().getInSyncList());
+    if (!alone && peers.self().getLogId() != 0 && wins(own, leaderless)) {
+      claim();
+    } else if (leaderless.size() > stances.size()) {
+      noteGap(coverage(leaderless).gap(), alone);
+    }
+  }
+
+  /** The copy with the best log, if that is not this one. */
+  @Nullable String betterCopy() {
+    return best(stances.values())
+        .filter(best -> BY_LOG.compare(best.stance(), owner.stance()) > 0)
+        .map(best -> best.from().getNode())
+        .orElse(null);
+  }
+
+  /** Lets this copy win whatever may be missing, until the shard has a primary. */
+  void acceptLoss() {
+    acceptsLoss = true;
+  }
+
+  private static Optional<Answer> best(Collection<Answer> answers) {
+    return answers.stream().max(Comparator.comparing(Answer::stance, BY_LOG));
+  }
+
+  void claim() {
+    if (underWay() || peers.self().getLogId() == 0) {
+      return;
+    }
+    stage = Stage.CLAIMING;
+    long before = owner.state().getEpoch();
+    var claim = ShardChange.Claim.newBuilder().setBy(peers.self());
+    owner.change(ShardChange.newBuilder().setClaim(claim)).thenRun(() -> claimed(before));
+  }
+
+  private void claimed(long before) {
+    ShardState state = owner.state();
+    stage = Stage.IDLE;
+    if (state.getEpoch() > before
+        && state.getEpoch() == owner.epoch()
+        && state.getClaimant().equals(peers.self())) {
+      LOG.info("Claimed epoch {} of shard {}", state.getEpoch(), peers.shard());
+      stage = Stage.SEALING;
+      claimed = state.getEpoch();
+      claimedAtNanos = loop.nanos();
+      seals.clear();
+      owner.settledStance().thenAccept(own -> sealed(peers.self(), state.getEpoch(), own));
+      tick();
+    }
+  }
+
+  /** Asks again for the seals that are missing, or gives up. */
+  void tick() {
+    if (stage != Stage.SEALING) {
+      return;
+    }
+    if (owner.epoch() != claimed || loop.nanos() - claimedAtNanos > SEAL_PATIENCE_NANOS) {
+      stage = Stage.IDLE;
+      stances.clear();
+      return;
+    }
+    var seal = CopyMessage.newBuilder().setSeal(CopyMessage.Empty.getDefaultInstance());
+    for (String node : peers.others(owner.state())) {
+      if (!seals.containsKey(node)) {
+        peers.send(node, claimed, seal);
+      }
+    }
+  }
+
+  void sealed(CopyProcess from, long epoch, Stance stance) {
+    if (stage != Stage.SEALING || epoch != claimed || epoch != owner.epoch()) {
+      return;
+    }
+    seals.put(from.getNode(), new Answer(from, stance, loop.nanos()));
+    Answer own = seals.get(peers.self().getNode());
+    if (own == null) {
+      return;
+    }
+    if (wins(own, seals.values())) {
+      stage = Stage.IDLE;
+      rest();
+      owner.won(claimed);
+    } else if (coverage(seals.values()).isComplete()) {
+      stage = Stage.IDLE;
+      stances.clear();
+      Answer best = best(seals.values()).orElseThrow();
+      var handOver = CopyMessage.newBuilder().setHandOver(CopyMessage.Empty.getDefaultInstance());
+      peers.send(best.from().getNode(), claimed, handOver);
+    }
+  }
+
+  /** Whether this copy's log is as good as those of enough others to hold all that is committed. */
+  private boolean wins(Answer own, Collection<Answer> answers) {
+    List<Answer> noBetter =
+        answers.stream().filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0).toList();
+    return acceptsLoss || coverage(noBetter).isComplete();
+  }
+
+  private Coverage coverage(Collection<Answer> answers) {
+    return new Coverage(owner.state(), answers.stream().map(Answer::from).toList());
+  }
+
+  /** A copy that hears nobody may be the one that is cut off, so it does not stop the shard. */
+  private void noteGap(@Nullable String now, boolean alone) {
+    if (gap == null || now == null) {
+      gapSinceNanos = loop.nanos();
+    }
+    gap = now == null && alone ? "No other copy of the shard answers" : now;
+    ShardState state = owner.state();
+    boolean speaksForShard = !alone || state.getPrimary().equals(peers.self().getNode());
+    if (gap != null
+        && speaksForShard
+        && !reporting
+        && state.getStoppedBecause().isEmpty()
+        && loop.nanos() - gapSinceNanos > STOPPED_AFTER_NANOS) {
+      LOG.error("Shard {} has stopped. {}", peers.shard(), gap);
+      reporting = true;
+      owner
+          .change(ShardChange.newBuilder().setStoppedBecause(gap))
+          .thenRun(() -> reporting = false);
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package dev.cenotaph.store.copies;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.LogReader;
+import dev.cenotaph.store.log.ValueFiles;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.Delivery;
+import dev.cenotaph.store.v1.Greeting;
+import dev.cenotaph.store.v1.Heartbeat;
+import dev.cenotaph.store.v1.Progress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the primary's log to one follower. While the follower keeps up, the log's own thread sends
+ * each frame as it is made. When it does not, or a frame has side files, the feed loop reads from
+ * the disk until it has caught up, so a slow follower holds up nothing and costs no memory. Guarded
+ * by the {@link Leader}'s lock, which the feed loop does not hold while it reads.
+ */
+final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+  private static final int WINDOW_BYTES = 8 << 20;
+  private static final int DELIVERY_OVERHEAD_BYTES = 256;
+  private static final Duration PAUSE = Duration.ofMillis(10);
+
+  /**
+   * A copy is rebuilt at this rate plus that of the new writes, unless writes are waiting for it.
+   */
+  private static final double REBUILD_BYTES_PER_S = 16 << 20;
+
+  /** What all the feeds of one epoch share. */
+  record Source(
+      Object lock, Messenger peers, long epoch, WriteLog log, RecentFrames recent, Loop loop) {}
+
+  private enum Mode {
+    GREETING,
+    READING,
+    AWAITING_ROOM,
+    LIVE,
+    STOPPED
+  }
+
+  private final Source source;
+  private final WriteLog log;
+  private final String node;
+  private final BooleanSupplier paced;
+  private Mode mode = Mode.GREETING;
+  private long stream;
+  private long sentThrough;
+  private long bytesSent;
+  private long bytesTaken;
+  private long damagedThrough;
+  private double allowanceBytes;
+  private long allowanceNanos;
+  private final Queue<Frame> unsentFrames = new ArrayDeque<>();
+  private final Queue<Long> unsentValues = new ArrayDeque<>();
+  private long valueBytesSent;
+
+  /** This alone belongs to the feed loop. */
+  private @Nullable LogReader reader;
+
+  Feed(Source source, String node, BooleanSupplier paced) {
+    this.source = source;
+    this.node = node;
+    this.paced = paced;
+    log = source.log();
+    greet();
+  }
+
+  /** Starts a new stream, from wherever the follower proves to be. */
+  private void greet() {
+    mode = Mode.GREETING;
+    stream++;
+    bytesSent = 0;
+    bytesTaken = 0;
+    valueBytesSent = 0;
+    unsentFrames.clear();
+    unsentValues.clear();
+    var greeting =
+        Greeting.newBuilder()
+            .setStream(stream)
+            .addAllLineage(log.lineage().toMessages())
+            .setLogStart(Math.max(log.startOffset(), damagedThrough));
+    send(CopyMessage.newBuilder().setGreeting(greeting));
+  }
+
+  /** Returns whether the news was of the present stream. */
+  boolean lost(long lostStream) {
+    boolean present = lostStream == stream && mode != Mode.STOPPED;
+    if (present) {
+      greet();
+    }
+    return present;
+  }
+
+  /** Returns whether the news was of the present stream. */
+  boolean progressed(Progress progress) {
+    if (progress.getStream() != stream) {
+      return false;
+    }
+    bytesTaken = Math.max(bytesTaken, progress.getBytesTaken());
+    if (mode == Mode.GREETING) {
+      sentThrough = progress.getEnd();
+      allowanceBytes = WINDOW_BYTES;
+      allowanceNanos = source.loop().nanos();
+      if (sentThrough == source.recent().end()) {
+        mode = Mode.LIVE;
+      } else {
+        startReading();
+      }
+    } else if (mode == Mode.AWAITING_ROOM && hasRoom()) {
+      startReading();
+    }
+    return true;
+  }
+
+  void beat(Heartbeat.Builder heartbeat) {
+    heartbeat.setStream(stream).setBytesSent(bytesSent).setCommitted(log.committedOffset());
+    send(CopyMessage.newBuilder().setHeartbeat(heartbeat));
+  }
+
+  /** Says that the log has a new frame, which is already among the recent ones. */
+  void offer(Frame frame, boolean hasSideFiles) {
+    if (mode != Mode.LIVE) {
+      allowanceBytes += frame.records().size();
+    } else if (hasSideFiles || !hasRoom()) {
+      startReading();
+    } else {
+      sentThrough = frame.last();
+      deliver(Delivery.newBuilder().addFrames(frame.toMessage()), frame.records().size());
+    }
+  }
+
+  void stop() {
+    mode = Mode.STOPPED;
+    source.loop().execute(this::closeReader);
+  }
+
+  private boolean hasRoom() {
+    return bytesSent - bytesTaken < WINDOW_BYTES;
+  }
+
+  private void startReading() {
+    mode = Mode.READING;
+    long current = stream;
+    source.loop().execute(() -> step(current));
+  }
+
+  /** Reads and sends one delivery, on the feed loop. */
+  private void step(long ofStream) {
+    long after;
+    Long value;
+    long valueFrom;
+    synchronized (source.lock()) {
+      if (!isReading(ofStream) || !needsDisk(ofStream)) {
+        return;
+      }
+      after = sentThrough;
+      value = unsentValues.peek();
+      valueFrom = valueBytesSent;
+    }
+    try {
+      ByteString piece = value == null ? null : log.valueFiles().piece(value, valueFrom);
+      List<Frame> frames = value == null ? read(after) : List.of();
+      synchronized (source.lock()) {
+        if (isReading(ofStream)) {
+          unsentFrames.addAll(frames);
+          if (piece != null) {
+            sendValue(piece);
+          }
+          startReading();
+        }
+      }
+    } catch (IOException | UncheckedIOException e) {
+      closeReader();
+      source.loop().schedule(PAUSE.multipliedBy(10), () -> failed(ofStream, after, e));
+    }
+  }
+
+  private boolean isReading(long ofStream) {
+    return mode == Mode.READING && stream == ofStream;
+  }
+
+  /** Takes any step that needs no disk, and otherwise returns true. */
+  private boolean needsDisk(long ofStream) {
+    if (unsentValues.isEmpty() && sentThrough == source.recent().end()) {
+      mode = Mode.LIVE;
+      source.loop().execute(this::closeReader);
+    } else if (!hasRoom()) {
+      mode = Mode.AWAITING_ROOM;
+    } else if (isAheadOfPace()) {
+      source.loop().schedule(PAUSE, () -> step(ofStream));
+    } else if (!unsentValues.isEmpty()) {
+      return true;
+    } else {
+      if (unsentFrames.isEmpty()) {
+        unsentFrames.addAll(source.recent().after(sentThrough));
+      }
+      if (unsentFrames.isEmpty()) {
+        return true;
+      }
+      sendFrames();
+      return needsDisk(ofStream);
+    }
+    return false;
+  }
+
+  private boolean isAheadOfPace() {
+    long now = source.loop().nanos();
+    allowanceBytes =
+        Math.min(WINDOW_BYTES, allowanceBytes + REBUILD_BYTES_PER_S * (now - allowanceNanos) / 1e9);
+    allowanceNanos = now;
+    return allowanceBytes < 0 && paced.getAsBoolean();
+  }
+
+  /** Sends a frame that has side files, or else the frames before the next such. */
+  private void sendFrames() {
+    var delivery = Delivery.newBuilder();
+    int bytes = 0;
+    while (!unsentFrames.isEmpty() && unsentValues.isEmpty() && bytes < ValueFiles.PIECE_BYTES) {
+      List<Long> values = log.valueFiles().offsetsIn(unsentFrames.element());
+      if (!values.isEmpty() && delivery.getFramesCount() > 0) {
+        break;
+      }
+      Frame frame = unsentFrames.remove();
+      unsentValues.addAll(values);
+      delivery.addFrames(frame.toMessage());
+      bytes += frame.records().size();
+      sentThrough = frame.last();
+    }
+    spend(delivery, bytes);
+  }
+
+  private void sendValue(ByteString piece) {
+    spend(
+        Delivery.newBuilder().setValueOffset(unsentValues.element()).setValue(piece), piece.size());
+    valueBytesSent += piece.size();
+    if (piece.size() < ValueFiles.PIECE_BYTES) {
+      unsentValues.remove();
+      valueBytesSent = 0;
+    }
+  }
+
+  private List<Frame> read(long after) throws IOException {
+    if (reader == null || reader.offset() != after) {
+      closeReader();
+      reader = log.readAfter(after);
+    }
+    return reader.read();
+  }
+
+  /** A purge or a trim may have removed what was needed, and a new stream then does without. */
+  private void failed(long ofStream, long after, Exception why) {
+    LOG.warn("Cannot send the log after offset {} to {}: {}", after, node, why.toString());
+    synchronized (source.lock()) {
+      if (why instanceof LogDamagedException) {
+        damagedThrough = Math.max(damagedThrough, after + 1);
+      }
+      lost(ofStream);
+    }
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private void spend(Delivery.Builder delivery, int bytes) {
+    allowanceBytes = Math.max(-WINDOW_BYTES, allowanceBytes - bytes);
+    deliver(delivery, bytes);
+  }
+
+  private void deliver(Delivery.Builder delivery, int bytes) {
+    delivery.setStream(stream).setBytesBefore(bytesSent).setCommitted(log.committedOffset());
+    bytesSent += bytes + DELIVERY_OVERHEAD_BYTES;
+    send(CopyMessage.newBuilder().setDelivery(delivery.setBytesAfter(bytesSent)));
+  }
+
+  private void send(CopyMessage.Builder message) {
+    source.peers().send(node, source.epoch(), message);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.participant.ShardChannel;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.store.log.WriteLog;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Tells when a primary that is alive should give way to a follower. Control loop only. */
+final class Fitness {
+  private static final Duration CUT_OFF = Duration.ofSeconds(1);
+
+  /** Longer than the gap between an idle node's barriers, so a follower's word is worth having. */
+  private static final long WITH_AUTHORITY_NANOS = Duration.ofMillis(700).toNanos();
+
+  /** Of the last 40 ticks. That takes syncs of over 120 ms, or one that hangs for 1.2 s. */
+  private static final int SLOW_TICKS = 24;
+
+  private static final long LAST_TICKS = (1L << 40) - 1;
+
+  /** Who should take over, and why. */
+  record HandOver(String to, String why) {}
+
+  private final Leader leader;
+  private final WriteLog log;
+  private final ShardChannel authority;
+  private final String node;
+  private long slowTicks;
+  private long durableOffset;
+
+  Fitness(Leader leader, WriteLog log, ShardChannel authority, String node) {
+    this.leader = leader;
+    this.log = log;
+    this.authority = authority;
+    this.node = node;
+  }
+
+  /** To be called at each tick. */
+  @Nullable HandOver judge(ShardState state) {
+    // A disk that all the copies share is slow for the followers too, and then nothing waits for it
+    // alone.
+    boolean slow = leader.writer().awaitsOwnDisk() && log.durableOffset() == durableOffset;
+    slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & LAST_TICKS;
+    durableOffset = log.durableOffset();
+    String why = null;
+    if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
+      why = "its disk is slow";
+    } else if (authority.authoritySilence().compareTo(CUT_OFF) > 0) {
+      why = "it cannot reach the authority";
+    } else if (Messenger.isWrittenOff(state, node)) {
+      why = "its disk is written off";
+    }
+    String successor = why == null ? null : leader.successor(state, WITH_AUTHORITY_NANOS);
+    return why == null || successor == null ? null : new HandOver(successor, why);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.store.v1.Echo;
+import dev.cenotaph.store.v1.Progress;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a primary knows of one follower's process. Guarded by the {@link Leader}'s lock. */
+final class FollowerState {
+  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * A member that is further behind leaves the set, and another joins only when it is this close.
+   */
+  private static final long STAYS_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long JOINS_WITHIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  private @Nullable CopyProcess process;
+  private long synced = -1;
+  private long round = -1;
+  private boolean ready;
+  private boolean connected;
+  private long heardNanos;
+  private long lastWithoutAuthorityNanos;
+
+  // It held, by `caughtUpAsOfNanos`, all that was committed then. The mark is the next such point.
+  private long caughtUpAsOfNanos;
+  private long markOffset;
+  private long markNanos;
+
+  FollowerState(long nowNanos) {
+    heardNanos = nowNanos;
+    lastWithoutAuthorityNanos = nowNanos;
+    caughtUpAsOfNanos = nowNanos;
+    markNanos = nowNanos;
+  }
+
+  @Nullable CopyProcess process() {
+    return process;
+  }
+
+  boolean is(CopyProcess other) {
+    return Objects.equals(process, other);
+  }
+
+  /** How far this very process has synced the log, or -1 if it has not entered the epoch. */
+  long synced(CopyProcess member) {
+    return is(member) ? synced : -1;
+  }
+
+  /** The last round of heartbeats that this very process has echoed, or -1. */
+  long round(CopyProcess member) {
+    return is(member) ? round : -1;
+  }
+
+  void progressed(CopyProcess from, Progress progress, long nowNanos) {
+    if (!is(from)) {
+      process = from;
+      synced = -1;
+      round = -1;
+    }
+    if (progress.getEntered()) {
+      synced = Math.max(synced, progress.getEnd());
+    }
+    ready = progress.getReady();
+    heard(nowNanos);
+  }
+
+  void echoed(CopyProcess from, Echo echo, long nowNanos) {
+    if (is(from)) {
+      round = Math.max(round, echo.getRound());
+    }
+    if (!echo.getReachesAuthority()) {
+      lastWithoutAuthorityNanos = nowNanos;
+    }
+    heard(nowNanos);
+  }
+
+  /** Another process may be the one that answers, so nothing that this one said stands. */
+  void restarted() {
+    process = null;
+    synced = -1;
+    round = -1;
+  }
+
+  private void heard(long nowNanos) {
+    heardNanos = nowNanos;
+    connected = true;
+  }
+
+  void disconnected() {
+    connected = false;
+  }
+
+  /** Does not count a time in which the primary itself stood still. */
+  void excuse(long nanos) {
+    heardNanos += nanos;
+    caughtUpAsOfNanos += nanos;
+    markNanos += nanos;
+    lastWithoutAuthorityNanos += nanos;
+  }
+
+  void measureLag(long committed, long nowNanos) {
+    if (synced >= markOffset) {
+      caughtUpAsOfNanos = synced >= committed ? nowNanos : markNanos;
+      markOffset = committed;
+      markNanos = nowNanos;
+    }
+  }
+
+  long silenceNanos(long nowNanos) {
+    return nowNanos - heardNanos;
+  }
+
+  long nanosWithAuthority(long nowNanos) {
+    return nowNanos - lastWithoutAuthorityNanos;
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  boolean keepsUp(boolean member, long nowNanos) {
+    return connected
+        && synced >= 0
+        && silenceNanos(nowNanos) < SILENCE_NANOS
+        && nowNanos - caughtUpAsOfNanos < (member ? STAYS_WITHIN_NANOS : JOINS_WITHIN_NANOS);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.cenotaph.store.copies;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a follower still hears its primary. It only ever starts a takeover. Thread-safe. */
+final class PrimaryWatch {
+  /** Networks stall for up to half a second with nothing wrong. */
+  static final Duration SILENCE = Duration.ofMillis(900);
+
+  private final LongSupplier clock;
+  private @Nullable String primary;
+  private long heardNanos;
+  private long patientUntilNanos;
+
+  PrimaryWatch(LongSupplier clock) {
+    this.clock = clock;
+    patientUntilNanos = clock.getAsLong();
+  }
+
+  synchronized void heard(String node) {
+    primary = node;
+    heardNanos = clock.getAsLong();
+  }
+
+  /** Gives some other copy this long to make itself heard. */
+  synchronized void awaitAnother(Duration patience) {
+    primary = null;
+    patientUntilNanos = clock.getAsLong() + patience.toNanos();
+  }
+
+  /** Says that a node has closed its connection, or says that it does not lead. */
+  synchronized void gone(String node) {
+    if (node.equals(primary)) {
+      awaitAnother(Duration.ZERO);
+    }
+  }
+
+  /** Does not count a time in which this copy itself stood still. */
+  synchronized void excuse(long nanos) {
+    heardNanos += nanos;
+  }
+
+  synchronized @Nullable String primary() {
+    return clock.getAsLong() - heardNanos < SILENCE.toNanos() ? primary : null;
+  }
+
+  /** Whether the shard has seemed leaderless for at least this long. */
+  synchronized boolean leaderlessFor(Duration time) {
+    long since = primary == null ? patientUntilNanos : heardNanos + SILENCE.toNanos();
+    return clock.getAsLong() - since >= time.toNanos();
+  }
+}

@@ -1,0 +1,211 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardChange;
+import dev.cenotaph.store.log.GroupCommit;
+import dev.cenotaph.store.v1.CopyMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a copy that has won an epoch to serving, and keeps it there: it starts the epoch in the
+ * log, has the authority accept each set that the {@link Leader} wants, and applies the log before
+ * the first request. Control loop only, except where it says otherwise.
+ */
+final class Reign {
+  private static final Logger LOG = LoggerFactory.getLogger(Reign.class);
+
+  /** Followers that hear a primary do not replace it, so one that cannot hear them must give up. */
+  private static final long ALONE_NANOS = Duration.ofMillis(1200).toNanos();
+
+  private static final Duration SETTLE_POLL = Duration.ofMillis(2);
+  private static final Duration STEP_DOWN_PATIENCE = Duration.ofSeconds(1);
+
+  private final long epoch;
+  private final LogKeeper keeper;
+  private final Election.Owner copy;
+  private final Runnable resign;
+  private final Messenger peers;
+  private final Loop loop;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile @Nullable Leader leader;
+  private volatile boolean serving;
+  private @Nullable Fitness fitness;
+  private Fitness.@Nullable HandOver lastHandOver;
+  private boolean applying;
+  private long ticks;
+
+  Reign(long epoch, LogKeeper keeper, Election.Owner copy, Runnable resign) {
+    this.epoch = epoch;
+    this.keeper = keeper;
+    this.copy = copy;
+    this.resign = resign;
+    peers = keeper.context.peers();
+    loop = keeper.context.loops().control();
+    keeper.context.loops().log().writer().execute(this::enterEpoch);
+  }
+
+  /** On the log's loop, where a later epoch's primary may already have been at work. */
+  private void enterEpoch() {
+    if (copy.epoch() == epoch) {
+      CopyRole.Context context = keeper.context;
+      var made = new Leader(peers, epoch, keeper.log, context.target().sink(), context.loops());
+      loop.execute(() -> lead(made));
+    }
+  }
+
+  private void lead(Leader made) {
+    if (ended.isDone()) {
+      made.resign();
+      return;
+    }
+    leader = made;
+    fitness = new Fitness(made, keeper.log, keeper.context.authority(), peers.self().getNode());
+    heard();
+  }
+
+  /** Any thread may call. */
+  boolean isServing() {
+    return serving;
+  }
+
+  /** Any thread may call, once it has served. */
+  GroupCommit writer() {
+    return Objects.requireNonNull(leader).writer();
+  }
+
+  /** Any thread may call, once it has served. */
+  CompletableFuture<Void> confirm() {
+    return Objects.requireNonNull(leader).confirm();
+  }
+
+  /** Takes a follower's message. Any thread may call. */
+  void receive(CopyMessage message) {
+    Leader now = leader;
+    if (now != null && message.getEpoch() == epoch && now.receive(message)) {
+      loop.execute(() -> review(now));
+    }
+  }
+
+  /** Says that the shard's state has changed, within this epoch. */
+  void heard() {
+    if (leader != null) {
+      leader.heard(copy.state(), false);
+    }
+  }
+
+  void disconnected(String node) {
+    if (leader != null) {
+      leader.disconnected(node);
+      review(leader);
+    }
+  }
+
+  void tick(long stalledNanos) {
+    Leader now = leader;
+    if (now == null) {
+      return;
+    }
+    now.excuse(stalledNanos);
+    if (now.aloneNanos() > ALONE_NANOS) {
+      LOG.warn("No follower of shard {} answers, so this copy stops leading it", peers.shard());
+      resign.run();
+      return;
+    }
+    if (ticks++ % 2 == 1) {
+      now.beat(false);
+    }
+    review(now);
+    // It leads on until it is sealed, since the follower may be no better off.
+    Fitness.HandOver handOver = Objects.requireNonNull(fitness).judge(copy.state());
+    if (handOver != null) {
+      handOver(handOver);
+    }
+  }
+
+  private void review(Leader now) {
+    List<CopyProcess> set = ended.isDone() ? null : now.propose(copy.state());
+    if (set != null) {
+      var members = ShardChange.InSyncSet.newBuilder().addAllMembers(set);
+      copy.change(ShardChange.newBuilder().setInSync(members)).thenRun(() -> decided(now));
+    }
+  }
+
+  private void decided(Leader now) {
+    if (ended.isDone()) {
+      return;
+    }
+    now.heard(copy.state(), true);
+    LOG.info(
+        "In epoch {}, shard {} has in sync {}",
+        epoch,
+        peers.shard(),
+        copy.state().getInSyncList().stream().map(CopyProcess::getNode).toList());
+    if (now.isActive() && !applying) {
+      applying = true;
+      keeper.log.commit(now.opening());
+      now.beat(false);
+      keeper.applier.handOff(keeper.log.epochId()).thenRunAsync(this::serve, loop);
+    }
+    review(now);
+  }
+
+  private void serve() {
+    if (!ended.isDone()) {
+      keeper.context.target().data().open();
+      serving = true;
+      LOG.info("Leading shard {} from offset {}", peers.shard(), keeper.log.committedOffset());
+    }
+  }
+
+  private void handOver(Fitness.HandOver handOver) {
+    if (!handOver.equals(lastHandOver)) {
+      lastHandOver = handOver;
+      LOG.info("Asking {} to lead shard {}, as {}", handOver.to(), peers.shard(), handOver.why());
+    }
+    var message = CopyMessage.newBuilder().setHandOver(CopyMessage.Empty.getDefaultInstance());
+    peers.send(handOver.to(), epoch, message);
+  }
+
+  /** Finishes the writes under way, and has a follower take over if one can. */
+  CompletableFuture<Void> stepDown() {
+    CompletableFuture<Void> done = ended.copy();
+    loop.schedule(STEP_DOWN_PATIENCE, () -> done.complete(null));
+    if (leader == null) {
+      done.complete(null);
+    } else {
+      leader.writer().close();
+      handOverOnceSettled(leader, done);
+    }
+    return done;
+  }
+
+  private void handOverOnceSettled(Leader now, CompletableFuture<Void> done) {
+    if (done.isDone()) {
+      return;
+    }
+    String successor = now.successor(copy.state(), 0);
+    if (!now.writer().isSettled()) {
+      loop.schedule(SETTLE_POLL, () -> handOverOnceSettled(now, done));
+    } else if (successor == null) {
+      done.complete(null);
+    } else {
+      handOver(new Fitness.HandOver(successor, "this node is stopping"));
+    }
+  }
+
+  void end() {
+    serving = false;
+    if (leader != null) {
+      keeper.applier.resume(leader.resign());
+      LOG.info("No longer leading shard {}, after epoch {}", peers.shard(), epoch);
+    }
+    ended.complete(null);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.store.v1.CopiesGrpc;
+import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.SendReply;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import org.jspecify.annotations.Nullable;
+
+/** Takes other copies' messages to this node's, on the network's thread. */
+final class CopiesService extends CopiesGrpc.CopiesImplBase {
+  private final Primaries primaries;
+
+  CopiesService(Primaries primaries) {
+    this.primaries = primaries;
+  }
+
+  @Override
+  public StreamObserver<CopyMessage> send(StreamObserver<SendReply> reply) {
+    return new StreamObserver<>() {
+      private int shard;
+      private @Nullable String caller;
+
+      @Override
+      public void onNext(CopyMessage message) {
+        Primary copy = primaries.of(message.getShard());
+        if (caller == null) {
+          shard = message.getShard();
+          caller = copy.context().peers().requireCopy(shard);
+        }
+        if (message.getShard() != shard || !message.getFrom().getNode().equals(caller)) {
+          throw Status.PERMISSION_DENIED
+              .withDescription("A call carries one copy's messages, in the caller's own name")
+              .asRuntimeException();
+        }
+        copy.current().log().receive(message);
+      }
+
+      @Override
+      public void onError(Throwable ended) {}
+
+      @Override
+      public void onCompleted() {
+        reply.onNext(SendReply.getDefaultInstance());
+        reply.onCompleted();
+      }
+    };
+  }
+}
