@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -42,10 +43,12 @@ final class Admission extends Handler.Wrapper {
   private final Grants grants;
   private final AcceptedSockets sockets;
   private final Pools pools;
+  private final boolean onStore;
   private final Set<Exchange> open = ConcurrentHashMap.newKeySet();
   private volatile boolean stopping;
 
-  Admission(Grants grants, AcceptedSockets sockets, Capacity capacity) {
+  Admission(Grants grants, AcceptedSockets sockets, Capacity capacity, boolean onStore) {
+    this.onStore = onStore;
     this.grants = grants;
     this.sockets = sockets;
     pools =
@@ -83,7 +86,7 @@ final class Admission extends Handler.Wrapper {
               }
             });
     if (stopping) {
-      exchange.refuse(stopped("Nothing was done"));
+      exchange.refuse(stopped(isWrite(request) ? 421 : 503, "Nothing was done"));
     } else if (HttpServer.READY_PATH.equals(request.getHttpURI().getPath())) {
       // This handler reads no body, never blocks and gives a short answer, so it needs no
       // admission.
@@ -96,12 +99,22 @@ final class Admission extends Handler.Wrapper {
     return true;
   }
 
-  /** Turns new calls away, gives those in flight a moment, and answers the rest with 503. */
+  /** Turns new calls away, gives those in flight a moment, and answers the rest itself. */
   void drain() {
     stopping = true;
     awaitAll(open.stream().map(Exchange::ended).toList());
-    Problem unknown = stopped("The call may or may not have taken effect");
-    awaitAll(open.stream().map(exchange -> exchange.interrupt(unknown)).toList());
+    awaitAll(open.stream().map(this::interrupt).toList());
+  }
+
+  private CompletableFuture<Void> interrupt(Exchange exchange) {
+    int status = isWrite(exchange.request()) ? 504 : 503;
+    return exchange.interrupt(stopped(status, "The call may or may not have taken effect"));
+  }
+
+  /** A write to a store gets 503 only as an audited refusal, which stored nothing. */
+  private boolean isWrite(Request request) {
+    String method = request.getMethod();
+    return onStore && (HttpMethod.PUT.is(method) || HttpMethod.DELETE.is(method));
   }
 
   /** Gives back all that the port still holds, since a stopping Jetty may not report every end. */
@@ -117,7 +130,7 @@ final class Admission extends Handler.Wrapper {
         .join();
   }
 
-  private static Problem stopped(String outcome) {
-    return new Problem(503, "The node is stopping. " + outcome).with("reason", "stopping");
+  private static Problem stopped(int status, String outcome) {
+    return new Problem(status, "The node is stopping. " + outcome).with("reason", "stopping");
   }
 }

@@ -166,6 +166,10 @@ public final class Exchange {
     Problems.write(response, problem, ending());
   }
 
+  Request request() {
+    return request;
+  }
+
   /** Answers while the handler may still be at work. */
   CompletableFuture<Void> interrupt(Problem problem) {
     return response.answerInstead(problem);

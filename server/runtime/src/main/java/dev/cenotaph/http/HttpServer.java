@@ -49,7 +49,8 @@ public final class HttpServer implements AutoCloseable {
       Node node, BooleanSupplier serving, Consumer<Routes> api, Capacity capacity)
       throws IOException {
     AcceptedSockets sockets = new AcceptedSockets(capacity.connections());
-    Admission admission = new Admission(node.grants(), sockets, capacity);
+    Admission admission =
+        new Admission(node.grants(), sockets, capacity, node.config().self().store() != null);
     CapacityMeters.bind(admission.pools(), node.meters());
     Javalin javalin =
         Javalin.create(

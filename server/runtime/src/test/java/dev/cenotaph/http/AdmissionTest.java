@@ -127,7 +127,8 @@ class AdmissionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"GET /later", "GET /block", "PUT /body"})
-  void aCallInFlightWhenTheNodeStopsGets503(String call) throws Exception {
+  void aCallInFlightWhenTheNodeStopsIsAnsweredAndAWriteIsNotCalledRefused(String call)
+      throws Exception {
     start();
     Socket inFlight = send(head(call, "app", call.startsWith("PUT") ? 1 << 20 : 0));
     waiting.acquire();
@@ -137,7 +138,7 @@ class AdmissionTest {
     released.complete(null);
     stopped.join();
     assertThat(status + answer(inFlight))
-        .startsWith("HTTP/1.1 503")
+        .startsWith(call.startsWith("PUT") ? "HTTP/1.1 504" : "HTTP/1.1 503")
         .contains("application/problem+json", "\"reason\":\"stopping\"");
   }
 

@@ -7,18 +7,27 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
+import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.Scrubber;
 import dev.cenotaph.store.data.StagedUpload;
+import dev.cenotaph.store.replication.NotPrimaryException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +38,10 @@ public final class ShardCopy implements Store, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(250);
   private static final Duration UPKEEP_RETRY = Duration.ofSeconds(30);
+  private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
+
+  /** A read waits for this inside the gate, where it holds up the sweeps of later erasures. */
+  private static final Duration CONFIRM_DEADLINE = Duration.ofSeconds(5);
 
   private final ThreadLoop upkeep;
   private final CopyContext context;
@@ -49,15 +62,39 @@ public final class ShardCopy implements Store, Closeable {
   }
 
   @Override
-  public StoreSpec spec() {
-    return spec;
+  public int shard() {
+    return context.identity().shard();
   }
 
   @Override
-  public void write(List<Write> writes, Outcomes outcomes) {
-    if (!writes.isEmpty()) {
-      role.writer().write(writes, outcomes);
+  public boolean leads() {
+    return context.identity().node().equals(role.primary());
+  }
+
+  /** The map may be ahead of the copy, but cannot know better that the copy itself leads. */
+  @Nullable NodeSpec primary() {
+    Peers peers = context.peers();
+    String name = role.loss() == null ? role.primary() : null;
+    if (name == null) {
+      name = peers.primaryOf(spec.name(), shard());
+      if (name == null || name.equals(context.identity().node())) {
+        return null;
+      }
     }
+    return peers.node(name).orElse(null);
+  }
+
+  @Override
+  public ShardWriter writer() {
+    ShardWriter writer = role.writer();
+    return (writes, outcomes) -> {
+      String loss = role.loss();
+      if (loss == null) {
+        writer.write(writes, outcomes);
+      } else {
+        new Answers(outcomes).turnAway(writes, TurnedAway.Cause.NOT_PRIMARY, loss);
+      }
+    };
   }
 
   @Override
@@ -71,14 +108,17 @@ public final class ShardCopy implements Store, Closeable {
 
   @Override
   public <T> CompletableFuture<T> read(Query<T> query) {
-    String loss = role.loss();
-    return loss == null ? role.incarnation().read(query) : out(loss);
+    return role.incarnation().read(confirmPrimary(), query);
   }
 
   @Override
-  public CompletableFuture<Long> count(String subject) {
-    List<Target> everyRow = List.of(new Target(subject, Long.MAX_VALUE));
-    return read((engine, filter) -> engine.verifier().count(everyRow)[0]);
+  public CompletableFuture<long[]> count(List<String> subjects) {
+    List<Target> everyRow =
+        subjects.stream().map(name -> new Target(name, Long.MAX_VALUE)).toList();
+    String loss = role.loss();
+    return loss != null
+        ? CompletableFuture.failedFuture(out(loss))
+        : role.incarnation().read(NOW, (engine, filter) -> engine.verifier().count(everyRow));
   }
 
   @Override
@@ -87,13 +127,50 @@ public final class ShardCopy implements Store, Closeable {
     if (spec.kind() != StoreKind.QUEUE || spec.primary() != null) {
       return noQueue();
     }
-    String loss = role.loss();
-    return loss == null ? role.incarnation().take(max, visibility, wait, hasRoom) : out(loss);
+    return role.incarnation().take(this::confirmPrimary, max, visibility, wait, hasRoom);
   }
 
   @Override
   public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
-    return spec.kind() == StoreKind.QUEUE ? role.ack(jobIds) : noQueue();
+    return spec.kind() == StoreKind.QUEUE
+        ? role.ack(jobIds).exceptionallyCompose(this::explain)
+        : noQueue();
+  }
+
+  private CompletableFuture<Void> confirmPrimary() {
+    if (role.loss() != null) {
+      return CompletableFuture.failedFuture(notLeading());
+    }
+    CompletableFuture<Void> confirmed = role.confirmPrimary();
+    return confirmed.isDone() && !confirmed.isCompletedExceptionally()
+        ? confirmed
+        : confirmed
+            .copy()
+            .orTimeout(CONFIRM_DEADLINE.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(this::explain);
+  }
+
+  private <T> CompletableFuture<T> explain(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof NotPrimaryException) {
+      return CompletableFuture.failedFuture(notLeading());
+    }
+    if (cause instanceof TimeoutException) {
+      return CompletableFuture.failedFuture(
+          new GateClosedException(
+              GateClosedException.Kind.UNVERIFIED,
+              "No other copy confirms that this one still leads"));
+    }
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  private RuntimeException notLeading() {
+    NodeSpec primary = primary();
+    String loss = role.loss();
+    if (context.peers().replicated() && (loss == null || primary != null)) {
+      return MisdirectedException.notPrimary(shard(), primary);
+    }
+    return out(Objects.requireNonNullElse(loss, "The node is starting or stopping"));
   }
 
   private <T> CompletableFuture<T> noQueue() {
@@ -101,9 +178,8 @@ public final class ShardCopy implements Store, Closeable {
         new IllegalArgumentException(spec.name() + " hands out no jobs"));
   }
 
-  private static <T> CompletableFuture<T> out(String why) {
-    return CompletableFuture.failedFuture(
-        new GateClosedException(GateClosedException.Kind.QUARANTINED, why));
+  private static GateClosedException out(String why) {
+    return new GateClosedException(GateClosedException.Kind.QUARANTINED, why);
   }
 
   /** Callers share a backup that has not begun yet, so at most one is ever waiting. */

@@ -8,6 +8,9 @@ import java.util.List;
  * a later write stored ahead of an earlier one that its client must send again.
  */
 public interface ShardWriter {
-  /** As {@link Store#write}. */
+  /**
+   * Checks ids, shard and size, passes the gate, and logs. Accepted writes apply in the order
+   * submitted. The list must not be empty, and must not change afterwards.
+   */
   void write(List<Write> writes, Outcomes outcomes);
 }

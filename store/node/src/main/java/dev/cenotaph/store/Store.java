@@ -3,7 +3,6 @@ package dev.cenotaph.store;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.ReadFilter;
-import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -11,21 +10,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * One store node, as its APIs see it. Any thread may call, and no call blocks unless it says so.
- * Futures and callbacks complete on the node's own threads, so what follows them must not block.
+ * One of a node's copies, as its APIs see it. Any thread may call, and no call blocks unless it
+ * says so. Futures and callbacks complete on the node's own threads, so what follows them must not
+ * block.
  *
  * <p>Work that the node cannot do just now fails with {@link
  * dev.cenotaph.participant.GateClosedException}. A call that makes no sense for this store, or has
- * a bad argument, fails with {@link IllegalArgumentException}.
+ * a bad argument, fails with {@link IllegalArgumentException}. One that needs the shard's primary
+ * fails on another copy with {@link MisdirectedException}.
  */
 public interface Store {
-  StoreSpec spec();
+  int shard();
 
-  /**
-   * Checks ids, shard and size, passes the gate, and logs. Accepted writes apply in the order
-   * submitted. The list must not change afterwards.
-   */
-  void write(List<Write> writes, Outcomes outcomes);
+  /** Whether it is the shard's primary, as far as it knows. No answer relies on that. */
+  boolean leads();
+
+  ShardWriter writer();
 
   /** Starts staging a value that may be too large for memory, for a write that carries these. */
   Upload upload(String subject, long generation);
@@ -38,8 +38,8 @@ public interface Store {
     T run(RowEngine engine, ReadFilter filter) throws IOException;
   }
 
-  /** The subject's rows of any generation, from the verifier. */
-  CompletableFuture<Long> count(String subject);
+  /** Each subject's rows of any generation, from the verifier. Any copy answers. */
+  CompletableFuture<long[]> count(List<String> subjects);
 
   /**
    * Hands out a queue's jobs, waiting up to {@code wait} if there is none. Cancelling the future

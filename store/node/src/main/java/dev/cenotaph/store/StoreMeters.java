@@ -5,8 +5,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Publishes a node's {@link StoreStatus} as metrics. */
 final class StoreMeters {
@@ -18,29 +20,42 @@ final class StoreMeters {
     return nanos -> syncs.record(nanos, TimeUnit.NANOSECONDS);
   }
 
-  static void bind(Store store, MeterRegistry meters) {
-    Gauge.builder("cenotaph.store.ready", () -> store.status().notServing() == null ? 1 : 0)
+  static void bind(StoreNode node, MeterRegistry meters) {
+    Supplier<StoreStatus> status = () -> NodeStatus.of(node.copies());
+    Gauge.builder("cenotaph.store.ready", () -> status.get().notServing() == null ? 1 : 0)
         .register(meters);
-    Gauge.builder("cenotaph.log.durable.offset", () -> store.status().durableOffset())
+    Gauge.builder("cenotaph.log.durable.offset", () -> status.get().durableOffset())
         .register(meters);
-    Gauge.builder("cenotaph.log.applied.offset", () -> store.status().appliedOffset())
+    Gauge.builder("cenotaph.log.applied.offset", () -> status.get().appliedOffset())
         .register(meters);
-    Gauge.builder("cenotaph.log.start.offset", () -> store.status().logStartOffset())
+    Gauge.builder("cenotaph.log.start.offset", () -> status.get().logStartOffset())
         .register(meters);
-    FunctionCounter.builder("cenotaph.replay.records", store, s -> s.status().replayedRecords())
+    FunctionCounter.builder("cenotaph.replay.records", node, n -> status.get().replayedRecords())
         .tag("verdict", "applied")
         .register(meters);
     FunctionCounter.builder(
-            "cenotaph.replay.records", store, s -> s.status().replayRefusedRecords())
+            "cenotaph.replay.records", node, n -> status.get().replayRefusedRecords())
         .tag("verdict", "refused")
         .register(meters);
-    if (store.spec().primary() != null) {
+    node.onEachCopy(copy -> bind(copy, meters));
+    if (node.spec().primary() != null) {
       TimeGauge.builder(
-              "cenotaph.replica.lag", () -> store.status().replicaLagMs(), TimeUnit.MILLISECONDS)
+              "cenotaph.replica.lag", () -> status.get().replicaLagMs(), TimeUnit.MILLISECONDS)
           .register(meters);
-      Gauge.builder(
-              "cenotaph.replica.following", () -> store.status().notFollowing() == null ? 1 : 0)
+      Gauge.builder("cenotaph.replica.following", () -> status.get().notFollowing() == null ? 1 : 0)
           .register(meters);
     }
+  }
+
+  private static void bind(Store copy, MeterRegistry meters) {
+    Map<String, Supplier<Number>> gauges =
+        Map.of(
+            "cenotaph.copy.ready", () -> copy.status().notServing() == null ? 1 : 0,
+            "cenotaph.copy.primary", () -> copy.leads() ? 1 : 0,
+            "cenotaph.copy.durable.offset", () -> copy.status().durableOffset(),
+            "cenotaph.copy.applied.offset", () -> copy.status().appliedOffset());
+    gauges.forEach(
+        (name, value) ->
+            Gauge.builder(name, value).tag("shard", "" + copy.shard()).register(meters));
   }
 }

@@ -5,6 +5,7 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backups;
@@ -29,12 +30,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A built-in store's node without its servers: its copies of the store's shards. */
-public final class StoreNode implements Closeable {
+public final class StoreNode implements NodeCopies, Closeable {
   private final NodeConfig config;
   private final StoreSpec spec;
   private final Tuning tuning;
@@ -44,6 +46,8 @@ public final class StoreNode implements Closeable {
   private final Primaries primaries = new Primaries();
   private final AtomicReferenceArray<@Nullable ShardCopy> byShard;
   private final ThreadLoop opener = new ThreadLoop("open-copies");
+  private volatile List<Store> copies = List.of();
+  private Consumer<Store> onOpened = copy -> {};
 
   /** Opens the node's folders, which the caller has locked, and starts catching up. */
   public StoreNode(
@@ -72,6 +76,12 @@ public final class StoreNode implements Closeable {
     }
   }
 
+  /** Sets the one listener, which hears of the present copies and of each later one. */
+  synchronized void onEachCopy(Consumer<Store> listener) {
+    onOpened = listener;
+    copies.forEach(listener);
+  }
+
   private void openNewCopies() {
     try {
       open(peers.ownShards());
@@ -80,10 +90,17 @@ public final class StoreNode implements Closeable {
     }
   }
 
-  private void open(Collection<Integer> shards) throws IOException {
+  private synchronized void open(Collection<Integer> shards) throws IOException {
     for (int shard : shards) {
       if (copy(shard) == null) {
-        byShard.set(shard, open(shard));
+        ShardCopy opened = open(shard);
+        byShard.set(shard, opened);
+        onOpened.accept(opened);
+        copies =
+            IntStream.range(0, spec.shards())
+                .<Store>mapToObj(this::copy)
+                .filter(Objects::nonNull)
+                .toList();
       }
     }
   }
@@ -115,13 +132,39 @@ public final class StoreNode implements Closeable {
     return new ShardCopy(context, role, upkeep);
   }
 
+  @Override
+  public StoreSpec spec() {
+    return spec;
+  }
+
+  @Override
+  public boolean replicated() {
+    return peers.replicated();
+  }
+
+  @Override
+  public boolean awaitsMap() {
+    return peers.awaitsMap();
+  }
+
+  @Override
   public @Nullable ShardCopy copy(int shard) {
     return byShard.get(shard);
   }
 
-  /** In shard order. */
-  public List<ShardCopy> copies() {
-    return IntStream.range(0, spec.shards()).mapToObj(this::copy).filter(Objects::nonNull).toList();
+  @Override
+  public List<Store> copies() {
+    return copies;
+  }
+
+  @Override
+  public @Nullable NodeSpec primaryOf(int shard) {
+    ShardCopy copy = copy(shard);
+    if (copy != null) {
+      return copy.primary();
+    }
+    String name = peers.primaryOf(spec.name(), shard);
+    return name == null || name.equals(config.name()) ? null : peers.node(name).orElse(null);
   }
 
   /** What other nodes call on this one. */
@@ -133,7 +176,7 @@ public final class StoreNode implements Closeable {
   public void close() throws IOException {
     opener.close();
     try (Closer closer = Closer.create()) {
-      copies().forEach(closer::register);
+      IntStream.range(0, spec.shards()).forEach(shard -> closer.register(copy(shard)));
     }
   }
 }

@@ -21,7 +21,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Puts a store node together with its gRPC and HTTP servers. */
@@ -41,29 +42,33 @@ public final class StoreServer {
       LiveSpool spool =
           new LiveSpool(node.config(), Layout.of(node.config()).auditSpool(), node.meters());
       closer.register(spool::close);
-      AtomicReference<Participant> newest = new AtomicReference<>();
+      Map<Integer, Participant> newest = new ConcurrentHashMap<>();
       Fencing.Starter fencing =
           (copy, engine) -> {
-            LiveParticipant live = new LiveParticipant(node.config(), engine, node.meters(), spool);
-            newest.set(live.participant());
+            var live =
+                new LiveParticipant(node.config(), copy.identity(), engine, node.meters(), spool);
+            newest.put(copy.identity().shard(), live.participant());
             return wrap.apply(live);
           };
       StoreNode store =
           closer.register(
               new StoreNode(
                   node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
-      ShardCopy first = store.copies().get(0);
-      StoreMeters.bind(first, node.meters());
-      StoreApi api = new StoreApi(first, node, ActionAudit.in(spool));
+      closer.register(new MapWatch(node.config(), store));
+      StoreMeters.bind(store, node.meters());
+      StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
-      services.add(new FenceCopyService(node.config().cluster(), node.grants(), newest::get));
-      services.add(new RelayService(newest::get));
+      FenceCopyService.Copies participants =
+          () -> store.copies().stream().map(copy -> newest.get(copy.shard())).toList();
+      services.add(FenceCopyService.ofCopies(node.config().cluster(), node.grants(), participants));
+      services.add(new RelayService(() -> participants.get().get(0)));
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =
-          HttpServer.start(node, () -> first.status().notServing() == null, api::routes);
+          HttpServer.start(
+              node, () -> NodeStatus.of(store.copies()).notServing() == null, api::routes);
       closer.register(http::close);
       return closer;
     } catch (IOException | RuntimeException e) {

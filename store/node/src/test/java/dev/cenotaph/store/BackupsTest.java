@@ -55,12 +55,12 @@ class BackupsTest {
       assertThat(catalog(node)).extracting(Entry::purged).containsOnly(Positions.of(1));
       assertThat(catalog(node)).extracting(Entry::swept).containsOnly(Positions.NONE);
       assertThat(node.store().scrub().get()).as("nothing new to scrub").isEqualTo(scrubbed);
-      assertThat(node.store().count("ann").get()).as("the live rows are not its job").isEqualTo(15);
+      assertThat(node.count("ann")).as("the live rows are not its job").isEqualTo(15);
       node.close();
       Restore.newest(node.config());
       node.serve(NO_TRIMMING);
       assertThat(node.keysOf("bob")).isEqualTo(keys(0, 15));
-      assertThat(node.store().count("ann").get()).isZero();
+      assertThat(node.count("ann")).isZero();
     }
   }
 

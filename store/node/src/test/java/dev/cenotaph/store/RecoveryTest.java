@@ -57,7 +57,7 @@ class RecoveryTest {
     copy(dir.resolve("old"), node.layout().data());
     node.serve(NO_TRIMMING);
     assertThat(node.keysOf("ann")).isEqualTo(keys(0, 30));
-    assertThat(node.store().count("bob").get()).isZero();
+    assertThat(node.count("bob")).isZero();
     assertThat(node.store().status().replayedRecords()).isEqualTo(20);
     assertThat(node.store().status().replayRefusedRecords()).isEqualTo(7);
     node.close();
@@ -65,7 +65,7 @@ class RecoveryTest {
     delete(node.layout().data());
     node.serve(NO_TRIMMING);
     assertThat(node.keysOf("ann")).isEqualTo(keys(0, 30));
-    assertThat(node.store().count("bob").get()).isZero();
+    assertThat(node.count("bob")).isZero();
   }
 
   @Test
@@ -136,7 +136,7 @@ class RecoveryTest {
 
     node.start(NO_TRIMMING);
     assertThat(node.awaitLoss()).contains("is missing");
-    assertThat(node.write("ann", "k", text("v")).name()).isEqualTo("OVERLOADED");
+    assertThat(node.write("ann", "k", text("v")).name()).isEqualTo("NOT_PRIMARY");
     assertThatThrownBy(() -> node.keysOf("ann")).hasMessageContaining("may be lost");
     assertThatThrownBy(() -> node.store().backup().get()).hasMessageContaining("not caught up");
     node.close();

@@ -72,13 +72,13 @@ class ReplicaTest {
     primary.put("bob", 0, 8);
     primary.put("ann", 10, 15);
     replica.awaitCaughtUpWith(primary);
-    assertThat(replica.store().count("bob").get()).isEqualTo(8);
+    assertThat(replica.count("bob")).isEqualTo(8);
     replica.close();
 
     primary.erased.add("bob");
     Restore.newest(replica.config());
     replica.serve(NO_TRIMMING);
-    assertThat(replica.store().count("bob").get()).isZero();
+    assertThat(replica.count("bob")).isZero();
     assertThat(replica.store().status().replayRefusedRecords()).isEqualTo(8);
     assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 15));
   }

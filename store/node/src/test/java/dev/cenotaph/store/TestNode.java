@@ -176,7 +176,7 @@ final class TestNode implements AutoCloseable {
     List<Target> targets =
         erased.stream().map(subject -> new Target(subject, Long.MAX_VALUE)).toList();
     // A read waits until every acknowledged write is applied.
-    node.count("anyone").get(60, SECONDS);
+    count("anyone");
     Io.Action sweep =
         () -> {
           openStore.engine().sweep(targets, Integer.MAX_VALUE);
@@ -243,24 +243,25 @@ final class TestNode implements AutoCloseable {
 
   Outcome write(String subject, String key, Value value) throws Exception {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    node.write(
-        List.of(new Write(0, subject, 1, key, value)),
-        new Outcomes() {
-          @Override
-          public void accepted(List<Write> writes) {
-            outcome.complete(ACCEPTED);
-          }
+    node.writer()
+        .write(
+            List.of(new Write(0, subject, 1, key, value)),
+            new Outcomes() {
+              @Override
+              public void accepted(List<Write> writes) {
+                outcome.complete(ACCEPTED);
+              }
 
-          @Override
-          public void refused(Write write, Refused refused) {
-            outcome.complete(REFUSED);
-          }
+              @Override
+              public void refused(Write write, Refused refused) {
+                outcome.complete(REFUSED);
+              }
 
-          @Override
-          public void turnedAway(List<Write> writes, TurnedAway why) {
-            outcome.complete(new Outcome(why.getCause().name()));
-          }
-        });
+              @Override
+              public void turnedAway(List<Write> writes, TurnedAway why) {
+                outcome.complete(new Outcome(why.getCause().name()));
+              }
+            });
     return outcome.get(60, SECONDS);
   }
 
@@ -272,6 +273,10 @@ final class TestNode implements AutoCloseable {
         throw new AssertionError(key + " was " + outcome);
       }
     }
+  }
+
+  long count(String subject) throws Exception {
+    return node.count(List.of(subject)).get(60, SECONDS)[0];
   }
 
   List<String> keysOf(String subject) throws Exception {

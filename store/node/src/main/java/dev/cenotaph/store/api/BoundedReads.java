@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -49,24 +50,31 @@ final class BoundedReads {
 
   private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
-  record Take(int max, Duration visibility, Duration patience) {}
+  /** A query, and the copy that is to run it. */
+  record Read<T>(Store copy, Store.Query<T> query) {
+    CompletableFuture<T> start() {
+      return copy.read(query);
+    }
+  }
+
+  /** As {@link Store#take}. */
+  interface Jobs {
+    CompletableFuture<List<StoredRow>> take(
+        int max, Duration visibility, Duration wait, BooleanSupplier hasRoom);
+  }
+
+  record Take(Jobs from, int max, Duration visibility, Duration patience) {}
 
   private record Cost<T>(
       ToLongFunction<T> bytes, long mostBytes, int hopelessCalls, Consumer<T> drop) {}
 
-  private final Store store;
   private final long fileBytes;
   private final ResourcePool places;
   private final AtomicInteger uncounted = new AtomicInteger();
 
-  BoundedReads(Store store, Capacity capacity) {
-    this.store = store;
+  BoundedReads(Capacity capacity) {
     fileBytes = capacity.fileBytes();
     places = new ResourcePool("place at its gate", PLACES, 16 * PLACES);
-  }
-
-  Store store() {
-    return store;
   }
 
   /** Starts a read once its caller has a place at the gate, which it keeps until the read ends. */
@@ -84,10 +92,10 @@ final class BoundedReads {
   }
 
   /** An open row, or none. A value in a file is sent a piece at a time. */
-  CompletableFuture<Optional<OpenRow>> row(Claim claim, Store.Query<Optional<OpenRow>> query) {
+  CompletableFuture<Optional<OpenRow>> row(Claim claim, Read<Optional<OpenRow>> read) {
     return read(
         claim,
-        query,
+        read,
         new Cost<>(
             found -> found.map(open -> held(List.of(open.row()))).orElse(0L),
             Math.max(Limits.VALUE_BYTES, fileBytes),
@@ -96,12 +104,12 @@ final class BoundedReads {
   }
 
   /** A page whose files are yet to be opened, one at a time. */
-  CompletableFuture<Page> page(Claim claim, Store.Query<Page> query) {
-    return page(claim, query, page -> held(page.rows()));
+  CompletableFuture<Page> page(Claim claim, Read<Page> read) {
+    return page(claim, read, page -> held(page.rows()));
   }
 
-  CompletableFuture<RowPage> message(Claim claim, Store.Query<RowPage> query) {
-    return page(claim, query, RowPage::getSerializedSize);
+  CompletableFuture<RowPage> message(Claim claim, Read<RowPage> read) {
+    return page(claim, read, RowPage::getSerializedSize);
   }
 
   /**
@@ -114,7 +122,7 @@ final class BoundedReads {
   CompletableFuture<List<StoredRow>> take(Claim claim, @Nullable Claim sender, Take take) {
     AtomicBoolean hadRoom = new AtomicBoolean(true);
     CompletableFuture<List<StoredRow>> first =
-        store.take(
+        take.from.take(
             take.max,
             take.visibility,
             take.patience,
@@ -128,7 +136,8 @@ final class BoundedReads {
         () ->
             (sender == null ? NOW : sender.await(1, Size.LARGE))
                 .thenCompose(
-                    turn -> store.take(take.max, take.visibility, Duration.ZERO, claim::isOpen));
+                    turn ->
+                        take.from.take(take.max, take.visibility, Duration.ZERO, claim::isOpen));
     CompletableFuture<List<StoredRow>> jobs =
         first
             .thenCompose(
@@ -167,17 +176,17 @@ final class BoundedReads {
     return length(rows) - inFiles + piece;
   }
 
-  private <T> CompletableFuture<T> page(Claim claim, Store.Query<T> query, ToLongFunction<T> cost) {
-    return read(claim, query, new Cost<>(cost, MOST_PAGE_BYTES, HOPELESS_CALLS, page -> {}));
+  private <T> CompletableFuture<T> page(Claim claim, Read<T> read, ToLongFunction<T> cost) {
+    return read(claim, read, new Cost<>(cost, MOST_PAGE_BYTES, HOPELESS_CALLS, page -> {}));
   }
 
-  private <T> CompletableFuture<T> read(Claim claim, Store.Query<T> query, Cost<T> cost) {
+  private <T> CompletableFuture<T> read(Claim claim, Read<T> read, Cost<T> cost) {
     Store.Query<Optional<T>> ifThereIsRoom =
         (engine, filter) -> {
           if (claim.largeCallsWaiting() >= cost.hopelessCalls) {
             return Optional.empty();
           }
-          T result = query.run(engine, filter);
+          T result = read.query.run(engine, filter);
           long bytes = cost.bytes.applyAsLong(result);
           if (bytes <= Capacity.TINY_BYTES || claim.tryHold(bytes, Size.ofBytes(bytes))) {
             return Optional.of(result);
@@ -185,13 +194,12 @@ final class BoundedReads {
           cost.drop.accept(result);
           return Optional.empty();
         };
-    return atGate(claim, () -> store.read(ifThereIsRoom))
+    return atGate(claim, () -> read.copy.read(ifThereIsRoom))
         .thenCompose(
             result ->
                 result
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () -> inTurn(claim, cost.mostBytes, () -> store.read(query), cost.bytes)));
+                    .orElseGet(() -> inTurn(claim, cost.mostBytes, read::start, cost.bytes)));
   }
 
   private static <T> CompletableFuture<T> inTurn(

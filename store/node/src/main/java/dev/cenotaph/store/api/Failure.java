@@ -3,15 +3,18 @@ package dev.cenotaph.store.api;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.capacity.OverloadedException;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.MisdirectedException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +24,14 @@ enum Failure {
   READ_ONLY(405, Status.Code.FAILED_PRECONDITION),
   TOO_LARGE(413, Status.Code.INVALID_ARGUMENT),
   WRONG_SHARD(421, Status.Code.FAILED_PRECONDITION),
+  NOT_PRIMARY(421, Status.Code.ABORTED),
   OVERLOADED(429, Status.Code.RESOURCE_EXHAUSTED),
   INTERNAL(500, Status.Code.INTERNAL),
   UNVERIFIED(503, Status.Code.UNAVAILABLE),
   QUARANTINED(503, Status.Code.UNAVAILABLE),
-  AUDIT_PENDING(503, Status.Code.UNAVAILABLE);
+  AUDIT_PENDING(503, Status.Code.UNAVAILABLE),
+  /** Not 503, which for a write means an audited refusal. */
+  OUTCOME_UNKNOWN(504, Status.Code.UNAVAILABLE);
 
   private static final Logger LOG = LoggerFactory.getLogger(Failure.class);
 
@@ -52,7 +58,14 @@ enum Failure {
   }
 
   static Problem problem(RuntimeException thrown) {
-    return of(thrown).problem(String.valueOf(thrown.getMessage()));
+    Problem problem = of(thrown).problem(String.valueOf(thrown.getMessage()));
+    return thrown instanceof MisdirectedException wrong
+        ? toward(wrong.primary(), problem)
+        : problem;
+  }
+
+  static Problem toward(@Nullable NodeSpec primary, Problem problem) {
+    return primary == null ? problem : problem.with("primary", primary.http());
   }
 
   static Problem problem(Rejection rejection) {
@@ -63,11 +76,13 @@ enum Failure {
     Failure failure =
         switch (why.getCause()) {
           case OVERLOADED -> OVERLOADED;
-          case WRONG_SHARD, NOT_PRIMARY -> WRONG_SHARD;
+          case WRONG_SHARD -> WRONG_SHARD;
+          case NOT_PRIMARY -> NOT_PRIMARY;
+          case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
           case READ_ONLY -> READ_ONLY;
           case TOO_LARGE -> TOO_LARGE;
           case INVALID -> INVALID;
-          case OUTCOME_UNKNOWN, CAUSE_UNSPECIFIED, UNRECOGNIZED -> INTERNAL;
+          case CAUSE_UNSPECIFIED, UNRECOGNIZED -> INTERNAL;
         };
     return failure.problem(why.getDetail());
   }
@@ -117,8 +132,8 @@ enum Failure {
     if (cause instanceof OverloadedException) {
       return OVERLOADED;
     }
-    if (cause instanceof WrongShardException) {
-      return WRONG_SHARD;
+    if (cause instanceof MisdirectedException wrong) {
+      return wrong.forGood() ? WRONG_SHARD : NOT_PRIMARY;
     }
     return cause instanceof IllegalArgumentException ? INVALID : INTERNAL;
   }

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Store;
+import dev.cenotaph.store.api.BoundedReads.Read;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +46,11 @@ final class Messages {
   }
 
   /** Extends a query to read its rows' values, while it is still on a thread that may block. */
-  static Store.Query<RowPage> page(Store.Query<Page> query) {
+  static Read<RowPage> page(Read<Page> read) {
+    return new Read<>(read.copy(), page(read.query()));
+  }
+
+  private static Store.Query<RowPage> page(Store.Query<Page> query) {
     return (engine, filter) -> {
       Page page = query.run(engine, filter);
       RowPage.Builder message = RowPage.newBuilder().setNext(page.next());

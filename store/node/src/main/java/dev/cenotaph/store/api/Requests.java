@@ -5,25 +5,30 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.TextSearch;
-import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Store;
+import dev.cenotaph.store.api.BoundedReads.Read;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the arguments of every call but a write, which the store checks itself. A bad one throws
  * at once. A limit of 0 means the default, and one above a page's is lowered to it.
  */
-record Requests(Store store, int shard, MeterRegistry meters) {
+record Requests(Router router, MeterRegistry meters) {
   static final Duration DEFAULT_VISIBILITY = Duration.ofSeconds(30);
 
   private static final Duration MAX_VISIBILITY = Duration.ofHours(12);
@@ -31,67 +36,102 @@ record Requests(Store store, int shard, MeterRegistry meters) {
   private static final int DEFAULT_MATCHES = 20;
   private static final int MAX_ACKS = 65_536;
 
-  Store.Query<Optional<OpenRow>> get(String subject, String key) {
+  Read<Optional<OpenRow>> get(String subject, String key) {
     Ids.key(key);
-    requireOwn(subject);
-    return (engine, filter) -> OpenRow.current(engine.get(subject, key, filter), engine, filter);
+    return new Read<>(
+        router.bySubject(subject),
+        (engine, filter) -> OpenRow.current(engine.get(subject, key, filter), engine, filter));
   }
 
-  Store.Query<Page> list(String subject, String cursor, long limit) {
-    requireOwn(subject);
+  Read<Page> list(String subject, String cursor, long limit) {
+    Store copy = router.bySubject(subject);
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return (engine, filter) -> engine.list(subject, cursor, rows, filter);
+    return new Read<>(copy, (engine, filter) -> engine.list(subject, cursor, rows, filter));
   }
 
-  Store.Query<Page> scan(String cursor, long limit) {
+  Read<Page> scan(@Nullable Long shard, String cursor, long limit) {
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return (engine, filter) -> engine.scan(cursor, rows, filter);
+    return new Read<>(router.byShard(shard), (engine, filter) -> engine.scan(cursor, rows, filter));
   }
 
-  Store.Query<Page> search(String query, long limit) {
+  Read<Page> search(@Nullable Long shard, String query, long limit) {
     requireKind(StoreKind.SEARCH, "a search store");
     checkArgument(!query.isBlank(), "The query is empty");
     int rows = rows(limit, DEFAULT_MATCHES);
-    return (engine, filter) -> new Page(((TextSearch) engine).search(query, rows, filter), "");
+    return new Read<>(
+        router.byShard(shard),
+        (engine, filter) -> new Page(((TextSearch) engine).search(query, rows, filter), ""));
   }
 
-  Store.Query<Page> deadLetters(String cursor, long limit) {
+  Read<Page> deadLetters(@Nullable Long shard, String cursor, long limit) {
     requireKind(StoreKind.QUEUE, "a queue");
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return (engine, filter) -> ((JobQueue) engine).deadLetters(cursor, rows, filter);
+    return new Read<>(
+        router.byShard(shard),
+        (engine, filter) -> ((JobQueue) engine).deadLetters(cursor, rows, filter));
   }
 
-  /** Any node may be asked: the answer is what it holds, whoever owns the subject. */
   CompletableFuture<Long> count(String subject) {
-    return store.count(Ids.subject(subject));
+    return countEach(List.of(subject)).thenApply(counts -> counts[0]);
   }
 
-  Store.Query<long[]> countEach(List<String> subjects) {
+  CompletableFuture<long[]> countEach(List<String> subjects) {
     checkArgument(
         subjects.size() <= Limits.PAGE_ROWS,
         "One call counts at most %s subjects",
         Limits.PAGE_ROWS);
-    List<Target> everyRow =
-        subjects.stream().map(subject -> new Target(Ids.subject(subject), Long.MAX_VALUE)).toList();
-    return (engine, filter) -> engine.verifier().count(everyRow);
+    Map<Store, List<Integer>> places = new HashMap<>();
+    for (int i = 0; i < subjects.size(); i++) {
+      Store copy = router.holding(Ids.subject(subjects.get(i)));
+      places.computeIfAbsent(copy, any -> new ArrayList<>()).add(i);
+    }
+    long[] counts = new long[subjects.size()];
+    return CompletableFuture.allOf(
+            places.entrySet().stream()
+                .map(each -> countInto(counts, each.getKey(), each.getValue(), subjects))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(all -> counts);
   }
 
-  BoundedReads.Take take(long max, Duration visibility, Duration wait) {
+  private static CompletableFuture<Void> countInto(
+      long[] counts, Store copy, List<Integer> places, List<String> subjects) {
+    return copy.count(places.stream().map(subjects::get).toList())
+        .thenAccept(
+            found -> {
+              for (int i = 0; i < found.length; i++) {
+                counts[places.get(i)] = found[i];
+              }
+            });
+  }
+
+  Store queue(@Nullable Long shard) {
     requireKind(StoreKind.QUEUE, "a queue");
+    return router.byShard(shard);
+  }
+
+  BoundedReads.Take take(BoundedReads.Jobs from, long max, Duration visibility, Duration wait) {
     requireWithin("The visibility", visibility, MAX_VISIBILITY);
     requireWithin("The wait", wait, MAX_WAIT);
-    return new BoundedReads.Take(rows(max, 1), visibility, wait);
+    return new BoundedReads.Take(from, rows(max, 1), visibility, wait);
   }
 
-  CompletableFuture<List<Long>> ack(List<Long> jobIds) {
-    requireKind(StoreKind.QUEUE, "a queue");
+  CompletableFuture<List<Long>> ack(@Nullable Long shard, List<Long> jobIds) {
     checkArgument(jobIds.size() <= MAX_ACKS, "One call may finish at most %s jobs", MAX_ACKS);
-    checkArgument(jobIds.stream().allMatch(id -> id > 0), "A job's id is a number from 1 up");
-    return store.ack(jobIds);
+    jobIds.forEach(Requests::jobId);
+    return queue(shard).ack(jobIds);
+  }
+
+  static long jobId(long id) {
+    checkArgument(id > 0, "A job's id is a number from 1 up");
+    return id;
+  }
+
+  StoreSpec spec() {
+    return router.node().spec();
   }
 
   int maxValueBytes() {
-    return store.spec().kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
+    return spec().kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
   }
 
   TurnedAway tooLarge() {
@@ -113,14 +153,7 @@ record Requests(Store store, int shard, MeterRegistry meters) {
   }
 
   private void requireKind(StoreKind kind, String what) {
-    checkArgument(store.spec().kind() == kind, "%s is not %s", store.spec().name(), what);
-  }
-
-  private void requireOwn(String subject) {
-    int owner = store.spec().shardMap().shardOf(Ids.subject(subject));
-    if (owner != shard) {
-      throw new WrongShardException(store.spec().nodeName(owner));
-    }
+    checkArgument(spec().kind() == kind, "%s is not %s", spec().name(), what);
   }
 
   private static void requireWithin(String what, Duration time, Duration max) {

@@ -37,7 +37,10 @@ record RowsJson(Requests requests) {
   private void write(JsonGenerator json, OpenRow open) throws IOException {
     StoredRow row = open.row();
     json.writeStartObject();
-    if (requests.store().spec().kind() == StoreKind.QUEUE) {
+    if (requests.spec().kind() == StoreKind.QUEUE) {
+      if (requests.router().needsShard()) {
+        json.writeNumberField("shard", requests.router().shardOf(row.subject()));
+      }
       json.writeStringField("id", Long.toString(row.offset()));
       json.writeNumberField("deliveries", row.deliveries());
     } else {
@@ -53,6 +56,6 @@ record RowsJson(Requests requests) {
 
   /** The blob was replaced or deleted while the rows before it were being sent. */
   private Optional<OpenRow> readAgain(StoredRow listed) {
-    return requests.store().read(requests.get(listed.subject(), listed.key())).join();
+    return requests.get(listed.subject(), listed.key()).start().join();
   }
 }

@@ -25,7 +25,6 @@ import dev.cenotaph.protocol.v1.SearchRequest;
 import dev.cenotaph.protocol.v1.TakeRequest;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
-import dev.cenotaph.store.Store;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -34,17 +33,16 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The gRPC API. Its methods run on network threads, and none blocks. */
 final class RowsService extends RowsGrpc.RowsImplBase {
-  private final Store store;
   private final BoundedReads reads;
   private final Requests requests;
   private final Executor files;
   private final AtomicInteger writeStreams = new AtomicInteger();
 
   RowsService(BoundedReads reads, Requests requests, Executor files) {
-    store = reads.store();
     this.reads = reads;
     this.requests = requests;
     this.files = files;
@@ -81,18 +79,34 @@ final class RowsService extends RowsGrpc.RowsImplBase {
 
   @Override
   public void scan(ScanRequest request, StreamObserver<RowPage> client) {
-    page(client, () -> requests.scan(request.getCursor(), toUnsignedLong(request.getLimit())));
+    page(
+        client,
+        () ->
+            requests.scan(
+                shard(request.hasShard(), request.getShard()),
+                request.getCursor(),
+                toUnsignedLong(request.getLimit())));
   }
 
   @Override
   public void search(SearchRequest request, StreamObserver<RowPage> client) {
-    page(client, () -> requests.search(request.getQuery(), toUnsignedLong(request.getLimit())));
+    page(
+        client,
+        () ->
+            requests.search(
+                shard(request.hasShard(), request.getShard()),
+                request.getQuery(),
+                toUnsignedLong(request.getLimit())));
   }
 
   @Override
   public void deadLetters(ScanRequest request, StreamObserver<RowPage> client) {
     long limit = toUnsignedLong(request.getLimit());
-    page(client, () -> requests.deadLetters(request.getCursor(), limit));
+    page(
+        client,
+        () ->
+            requests.deadLetters(
+                shard(request.hasShard(), request.getShard()), request.getCursor(), limit));
   }
 
   @Override
@@ -109,8 +123,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.values());
     answer(
         client,
-        reads.atGate(
-            CallCosts.claim(), () -> store.read(requests.countEach(request.getSubjectsList()))),
+        reads.atGate(CallCosts.claim(), () -> requests.countEach(request.getSubjectsList())),
         rows -> CountEachReply.newBuilder().addAllRows(Longs.asList(rows)).build());
   }
 
@@ -122,13 +135,18 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             ? Requests.DEFAULT_VISIBILITY
             : Duration.ofMillis(toUnsignedLong(request.getVisibilityMs()));
     Duration wait = Duration.ofMillis(toUnsignedLong(request.getWaitMs()));
+    Long shard = shard(request.hasShard(), request.getShard());
     var jobs =
         start(
             () ->
                 reads.take(
                     CallCosts.claim(),
                     null,
-                    requests.take(toUnsignedLong(request.getMax()), visibility, wait)));
+                    requests.take(
+                        requests.queue(shard)::take,
+                        toUnsignedLong(request.getMax()),
+                        visibility,
+                        wait)));
     call(client).setOnCancelHandler(() -> jobs.cancel(false));
     answer(client, jobs, Messages::jobs);
   }
@@ -138,11 +156,14 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.WRITER);
     answer(
         client,
-        start(() -> requests.ack(request.getJobIdsList())),
+        start(
+            () ->
+                requests.ack(
+                    shard(request.hasShard(), request.getShard()), request.getJobIdsList())),
         unknown -> AckReply.newBuilder().addAllUnknownJobIds(unknown).build());
   }
 
-  private void page(StreamObserver<RowPage> client, Supplier<Store.Query<Page>> query) {
+  private void page(StreamObserver<RowPage> client, Supplier<BoundedReads.Read<Page>> query) {
     Callers.require(Role.WRITER, Role.NODE);
     answer(
         client,
@@ -166,6 +187,10 @@ final class RowsService extends RowsGrpc.RowsImplBase {
                 client.onError(Failure.status(failure));
               }
             });
+  }
+
+  private static @Nullable Long shard(boolean named, int shard) {
+    return named ? toUnsignedLong(shard) : null;
   }
 
   /** Makes a bad argument fail the same way as anything later. */

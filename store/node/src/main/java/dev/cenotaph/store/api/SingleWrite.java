@@ -15,7 +15,7 @@ record SingleWrite(Requests requests, CompletableFuture<Optional<Rejection>> out
   /** Completes with nothing once the write is durable, or with why it was rejected. */
   static CompletableFuture<Optional<Rejection>> submit(Requests requests, Write write) {
     SingleWrite single = new SingleWrite(requests, new CompletableFuture<>());
-    requests.store().write(List.of(write), single);
+    new StreamWriters(requests.router()).write(List.of(write), true, single);
     return single.outcome;
   }
 

@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.capacity.Capacity;
-import dev.cenotaph.store.Store;
+import dev.cenotaph.store.NodeCopies;
 import dev.cenotaph.store.actions.ActionAudit;
 import io.grpc.BindableService;
 import java.util.concurrent.ExecutorService;
@@ -21,10 +21,10 @@ public final class StoreApi implements AutoCloseable {
   private final ActionAudit actions;
   private final ExecutorService files = threads("transfers-%d", FILE_THREADS);
 
-  public StoreApi(Store store, Node node, ActionAudit actions) {
+  public StoreApi(NodeCopies copies, Node node, ActionAudit actions) {
     this.actions = actions;
-    reads = new BoundedReads(store, Capacity.ofProcess());
-    requests = new Requests(store, node.config().self().shard(), node.meters());
+    reads = new BoundedReads(Capacity.ofProcess());
+    requests = new Requests(new Router(copies), node.meters());
   }
 
   public BindableService service() {
@@ -32,7 +32,8 @@ public final class StoreApi implements AutoCloseable {
   }
 
   public void routes(Routes routes) {
-    new StoreRoutes(reads, requests, actions).addTo(routes);
+    new StoreRoutes(reads, requests).addTo(routes);
+    new OperatorRoutes(requests.router(), actions).addTo(routes);
   }
 
   @Override

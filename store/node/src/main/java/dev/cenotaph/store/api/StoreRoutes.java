@@ -5,22 +5,16 @@ import static dev.cenotaph.protocol.config.Role.OPERATOR;
 import static dev.cenotaph.protocol.config.Role.WRITER;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Exchange;
-import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.GateClosedException;
-import dev.cenotaph.protocol.Json;
-import dev.cenotaph.protocol.v1.NodeAction.Kind;
-import dev.cenotaph.store.RepairOptions;
-import dev.cenotaph.store.RepairReport;
-import dev.cenotaph.store.Store;
-import dev.cenotaph.store.actions.ActionAudit;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.MisdirectedException;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -29,35 +23,31 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. A node's token reads only over gRPC, where its certificate is checked too. */
 final class StoreRoutes {
-  private static final int MAX_OPTIONS_BYTES = 16 << 10;
   private static final String SUBJECT = "/v1/subjects/{subject}";
   private static final String ROW = SUBJECT + "/rows/{key}";
 
   record Take(@Nullable Long max, @Nullable Double visibilityS, @Nullable Double waitS) {}
 
-  private final Store store;
   private final BoundedReads reads;
   private final Requests requests;
-  private final ActionAudit actions;
+  private final LedQueues led;
   private final RowsJson rows;
 
-  StoreRoutes(BoundedReads reads, Requests requests, ActionAudit actions) {
-    this.actions = actions;
+  StoreRoutes(BoundedReads reads, Requests requests) {
     this.reads = reads;
-    store = reads.store();
+    led = new LedQueues(requests.router());
     this.requests = requests;
     rows = new RowsJson(requests);
   }
 
   void addTo(Routes routes) {
     routes.explain(GateClosedException.class, Failure::problem);
-    routes.explain(WrongShardException.class, Failure::problem);
+    routes.explain(MisdirectedException.class, Failure::problem);
     WriteRoutes writes = new WriteRoutes(requests);
     routes.put(ROW, writes::put, WRITER);
     routes.delete(ROW, writes::delete, WRITER);
@@ -67,40 +57,23 @@ final class StoreRoutes {
         page(call -> requests.list(call.pathParam("subject"), query(call, "cursor"), limit(call))),
         WRITER);
     routes.get(SUBJECT + "/count", this::count, WRITER, OPERATOR, AUDITOR);
-    routes.get("/v1/rows", page(call -> requests.scan(query(call, "cursor"), limit(call))), WRITER);
-    routes.get("/v1/search", page(call -> requests.search(query(call, "q"), limit(call))), WRITER);
+    routes.get(
+        "/v1/rows",
+        page(call -> requests.scan(shard(call), query(call, "cursor"), limit(call))),
+        WRITER);
+    routes.get(
+        "/v1/search",
+        page(call -> requests.search(shard(call), query(call, "q"), limit(call))),
+        WRITER);
     routes.get(
         "/v1/jobs/dead",
-        page(call -> requests.deadLetters(query(call, "cursor"), limit(call))),
+        page(call -> requests.deadLetters(shard(call), query(call, "cursor"), limit(call))),
         WRITER);
     routes.post("/v1/jobs/take", this::take, WRITER);
     routes.post("/v1/jobs/{id}/ack", this::ack, WRITER);
-    routes.get("/v1/status", call -> Bodies.write(call, store.status()), WRITER, OPERATOR, AUDITOR);
-    routes.post(
-        "/v1/backup",
-        audited(
-            Kind.BACKUP,
-            call -> AsyncReply.answer(call, store.backup(), backup -> Bodies.write(call, backup))),
-        OPERATOR);
-    routes.post(
-        "/v1/scrub",
-        audited(
-            Kind.SCRUB,
-            call ->
-                AsyncReply.answer(
-                    call, store.scrub(), all -> Bodies.write(call, new Listing<>(all, null)))),
-        OPERATOR);
-    routes.post("/v1/accept-loss", audited(Kind.ACCEPT_LOSS, this::acceptLoss), OPERATOR);
   }
 
-  private Handler audited(Kind kind, Handler action) {
-    return call -> {
-      actions.record(kind, Routes.caller(call).name());
-      action.handle(call);
-    };
-  }
-
-  private Handler page(Function<Context, Store.Query<Page>> query) {
+  private Handler page(Function<Context, BoundedReads.Read<Page>> query) {
     return call ->
         AsyncReply.answer(
             call,
@@ -146,12 +119,13 @@ final class StoreRoutes {
       throw new IllegalArgumentException("\"max\" must be at least 1");
     }
     Duration visibility = seconds(take.visibilityS(), Requests.DEFAULT_VISIBILITY);
+    BoundedReads.Jobs from = onLedShards(call) ? led::take : requests.queue(shard(call))::take;
     AsyncReply.answer(
         call,
         reads.take(
             Exchange.of(call).memory(),
             Exchange.of(call).sender(),
-            requests.take(max, visibility, seconds(take.waitS(), Duration.ZERO))),
+            requests.take(from, max, visibility, seconds(take.waitS(), Duration.ZERO))),
         jobs -> {
           Routes.recheck(call);
           rows.write(call, new Page(jobs, ""));
@@ -159,12 +133,14 @@ final class StoreRoutes {
   }
 
   private void ack(Context call) {
-    long id = number("A job's id", call.pathParam("id"));
+    long id = Requests.jobId(number("A job's id", call.pathParam("id")));
     AsyncReply.answer(
         call,
-        requests.ack(List.of(id)),
-        unknown -> {
-          if (!unknown.isEmpty()) {
+        onLedShards(call)
+            ? led.ack(id).thenApply(StoreRoutes::requireLed)
+            : requests.ack(shard(call), List.of(id)).thenApply(List::isEmpty),
+        known -> {
+          if (!known) {
             throw new Problem(
                 404,
                 "This shard never handed out a job with this id, so nothing was acknowledged."
@@ -174,24 +150,26 @@ final class StoreRoutes {
         });
   }
 
-  private void acceptLoss(Context call) throws IOException {
-    byte[] body = Bodies.bytes(call, MAX_OPTIONS_BYTES);
-    RepairOptions options =
-        body.length == 0 ? RepairOptions.NONE : Json.parse(body, RepairOptions.class);
-    AsyncReply.answer(
-        call,
-        store.acceptLoss(options).exceptionally(StoreRoutes::conflictIfRefused),
-        report -> {
-          ObjectNode answer = Json.MAPPER.valueToTree(store.status());
-          Bodies.write(call, answer.putPOJO("repair", report));
-        });
+  /** The job may be real, and its shard have moved since the take. */
+  private static boolean requireLed(boolean known) {
+    if (!known) {
+      throw MisdirectedException.notPrimary(
+          "No shard that this node leads handed out this job, so nothing was acknowledged. Add the"
+              + " job's shard as ?shard=N, to learn where that is now",
+          null);
+    }
+    return true;
   }
 
-  private static RepairReport conflictIfRefused(Throwable failure) {
-    Throwable cause = Failure.unwrap(failure);
-    throw cause instanceof IllegalStateException
-        ? new Problem(409, cause.getMessage())
-        : new CompletionException(cause);
+  private boolean onLedShards(Context call) {
+    return shard(call) == null
+        && requests.router().needsShard()
+        && requests.spec().kind() == StoreKind.QUEUE;
+  }
+
+  static @Nullable Long shard(Context call) {
+    String shard = call.queryParam("shard");
+    return shard == null ? null : number("The shard", shard);
   }
 
   private static Duration seconds(@Nullable Double given, Duration byDefault) {

@@ -27,13 +27,12 @@ final class UploadCall implements StreamObserver<Mutation> {
   /** An upload keeps up to a value in memory before it opens a file, and a piece beside that. */
   static final int HELD_BYTES = Limits.VALUE_BYTES + (256 << 10);
 
-  private record Started(Mutation name, Upload value) {}
-
   private final Requests requests;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor steps;
   private final Claim room;
-  private @Nullable Started started;
+  private @Nullable Upload started;
+  private Mutation first = Mutation.getDefaultInstance();
   private boolean ended;
 
   UploadCall(
@@ -65,6 +64,7 @@ final class UploadCall implements StreamObserver<Mutation> {
 
   private void append(Mutation piece) throws IOException {
     if (started == null) {
+      first = piece.toBuilder().clearValue().build();
       if (piece.getGeneration() < 0) {
         turnAway(Messages.GENERATION_TOO_HIGH);
         return;
@@ -74,15 +74,24 @@ final class UploadCall implements StreamObserver<Mutation> {
       }
       Ids.subject(piece.getSubject());
       Ids.key(piece.getKey());
-      Upload value = requests.store().upload(piece.getSubject(), piece.getGeneration());
+      TurnedAway futile = requests.router().againstUpload(piece.getSubject());
+      if (futile != null) {
+        turnAway(futile);
+        return;
+      }
+      Upload value =
+          requests
+              .router()
+              .holding(piece.getSubject())
+              .upload(piece.getSubject(), piece.getGeneration());
       if (!room.tryHold(HELD_BYTES, Size.LARGE)) {
         value.close();
         turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "Too many uploads are open"));
         return;
       }
-      started = new Started(piece.toBuilder().clearValue().build(), value);
+      started = value;
     }
-    if (started.value().append(piece.getValue())) {
+    if (started.append(piece.getValue())) {
       room.waitForCaller(true);
       client.request(1);
     } else {
@@ -94,10 +103,8 @@ final class UploadCall implements StreamObserver<Mutation> {
     if (started == null) {
       throw new IllegalArgumentException("An upload needs a first message that names the row");
     }
-    Mutation name = started.name();
     Write write =
-        new Write(
-            0, name.getSubject(), name.getGeneration(), name.getKey(), started.value().finish());
+        new Write(0, first.getSubject(), first.getGeneration(), first.getKey(), started.finish());
     end();
     SingleWrite.submit(requests, write).thenAccept(this::answer);
   }
@@ -108,16 +115,32 @@ final class UploadCall implements StreamObserver<Mutation> {
   }
 
   private void answer(Optional<Rejection> rejection) {
+    TurnedAway why =
+        rejection.map(Rejection::getTurnedAway).orElse(TurnedAway.getDefaultInstance());
+    if (why.getCause() == TurnedAway.Cause.OUTCOME_UNKNOWN && !first.hasSender()) {
+      client.onError(Failure.OUTCOME_UNKNOWN.status(why.getDetail()));
+      return;
+    }
     WriteReply.Builder reply = WriteReply.newBuilder();
-    rejection.ifPresentOrElse(reply::addRejections, () -> reply.addAccepted(0).addAccepted(1));
+    rejection
+        .map(this::explain)
+        .ifPresentOrElse(reply::addRejections, () -> reply.addAccepted(0).addAccepted(1));
     client.onNext(reply.build());
     client.onCompleted();
+  }
+
+  private Rejection explain(Rejection rejection) {
+    return rejection.hasTurnedAway()
+        ? rejection.toBuilder()
+            .setTurnedAway(requests.router().explain(rejection.getTurnedAway(), first.getSubject()))
+            .build()
+        : rejection;
   }
 
   private void end() {
     ended = true;
     if (started != null) {
-      Upload value = started.value();
+      Upload value = started;
       started = null;
       room.waitForCaller(false);
       value.close();

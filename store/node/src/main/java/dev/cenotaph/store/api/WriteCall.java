@@ -48,6 +48,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "This stream has too many writes in flight");
 
   private final Requests requests;
+  private final StreamWriters writers;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor sender;
   private final AtomicInteger openStreams;
@@ -56,6 +57,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
   private long unanswered;
   private long unansweredBytes;
+  private boolean namesSender;
   private boolean sending;
   private boolean paused;
   private boolean finishing;
@@ -70,6 +72,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     this.openStreams = openStreams;
     openStreams.incrementAndGet();
     this.requests = requests;
+    writers = new StreamWriters(requests.router());
     this.client = client;
     this.sender = sender;
     client.disableAutoRequest();
@@ -85,6 +88,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   @Override
   public void onNext(WriteBatch batch) {
+    if (closingError != null) {
+      return;
+    }
     if (batch.getWritesCount() > MAX_BATCH_WRITES) {
       // The stream ends once the earlier batches are answered.
       finish(Failure.INVALID.status("A batch may have at most " + MAX_BATCH_WRITES + " writes"));
@@ -92,6 +98,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     }
     synchronized (this) {
       unanswered += batch.getWritesCount();
+      namesSender = batch.hasSender();
     }
     List<Write> writes = new ArrayList<>(batch.getWritesCount());
     long bytes = 0;
@@ -109,7 +116,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       }
     }
     if (!writes.isEmpty()) {
-      submit(writes, bytes);
+      submit(writes, bytes, batch.hasSender());
     }
     if (!pauseIfBehind()) {
       client.request(1);
@@ -147,13 +154,22 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   @Override
   public synchronized void turnedAway(List<Write> writes, TurnedAway why) {
     requests.countTurnedAway(why, writes.size());
-    for (Write write : writes) {
-      reply().addRejections(Rejection.newBuilder().setId(write.id()).setTurnedAway(why));
+    if (why.getCause() == TurnedAway.Cause.OUTCOME_UNKNOWN && !namesSender) {
+      // A caller that names no sender may take every rejection for a write that left no trace.
+      finish(Failure.OUTCOME_UNKNOWN.status(why.getDetail()));
+    } else if (!writes.isEmpty()) {
+      TurnedAway told = requests.router().explain(why, writes.get(0).subject());
+      if (told.getCause() != why.getCause()) {
+        writers.renew();
+      }
+      for (Write write : writes) {
+        reply().addRejections(Rejection.newBuilder().setId(write.id()).setTurnedAway(told));
+      }
     }
     answered(writes.size());
   }
 
-  private void submit(List<Write> writes, long bytes) {
+  private void submit(List<Write> writes, long bytes, boolean oneShard) {
     synchronized (this) {
       if (unansweredBytes >= MAX_UNANSWERED_BYTES) {
         reject(writes, TOO_MUCH_IN_FLIGHT);
@@ -161,7 +177,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       }
       unansweredBytes += bytes;
     }
-    requests.store().write(writes, this);
+    writers.write(writes, oneShard, this);
   }
 
   /** Answers writes that were never submitted, and so hold no bytes. */
@@ -247,11 +263,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   /** Takes no more batches, and closes the call when all that it took are answered. */
   private synchronized void finish(@Nullable Throwable error) {
-    if (!finishing) {
-      finishing = true;
-      closingError = error;
-      wakeSender();
-    }
+    finishing = true;
+    closingError = closingError == null ? error : closingError;
+    wakeSender();
   }
 
   private synchronized void end() {

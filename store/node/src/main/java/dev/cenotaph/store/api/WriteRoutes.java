@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.capacity.OverloadedException;
+import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Upload;
 import dev.cenotaph.store.Write;
@@ -45,14 +46,21 @@ record WriteRoutes(Requests requests) {
         SingleWrite.submit(requests, write),
         rejection -> {
           if (rejection.isPresent()) {
-            Problem problem = Failure.problem(rejection.get());
-            if (problem.status() == 405) {
-              context.header(Header.ALLOW, "GET");
-            }
-            throw problem;
+            throw problem(context, named, rejection.get());
           }
           Bodies.write(context, named);
         });
+  }
+
+  private Problem problem(Context context, Named named, Rejection rejection) {
+    Problem problem = Failure.problem(rejection);
+    if (problem.status() == 405) {
+      context.header(Header.ALLOW, "GET");
+    }
+    Router router = requests.router();
+    return problem.status() == 421
+        ? Failure.toward(router.node().primaryOf(router.shardOf(named.subject())), problem)
+        : problem;
   }
 
   private Value body(Context context, Named named) throws IOException {
@@ -64,8 +72,13 @@ record WriteRoutes(Requests requests) {
     if (piece.length <= Capacity.SMALL_BYTES) {
       return new Value.InMemory(UnsafeByteOperations.unsafeWrap(piece));
     }
+    TurnedAway futile = requests.router().againstUpload(named.subject());
+    if (futile != null) {
+      throw problem(context, named, requests.turnAway(futile));
+    }
     awaitRoom(context);
-    try (Upload upload = requests.store().upload(named.subject(), named.generation())) {
+    try (Upload upload =
+        requests.router().holding(named.subject()).upload(named.subject(), named.generation())) {
       for (; piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
         if (!upload.append(UnsafeByteOperations.unsafeWrap(piece))) {
           throw Failure.problem(requests.turnAway(requests.tooLarge()));

@@ -12,8 +12,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +31,12 @@ final class JobDispatch {
 
   /** Runs work on the engine loop, behind the gate and after every acknowledged write. */
   interface Gated {
-    CompletableFuture<Boolean> run(Function<ReadFilter, Boolean> work);
+    CompletableFuture<Boolean> run(
+        CompletableFuture<Void> leads, Function<ReadFilter, Boolean> work);
   }
 
   private record Taker(
+      Supplier<CompletableFuture<Void>> leads,
       int max,
       Duration visibility,
       long untilNanos,
@@ -65,12 +69,21 @@ final class JobDispatch {
   }
 
   CompletableFuture<List<StoredRow>> take(
-      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
+      Supplier<CompletableFuture<Void>> leads,
+      int max,
+      Duration visibility,
+      Duration wait,
+      BooleanSupplier hasRoom) {
     var taker =
         new Taker(
-            max, visibility, loop.nanos() + wait.toNanos(), hasRoom, new CompletableFuture<>());
+            leads,
+            max,
+            visibility,
+            loop.nanos() + wait.toNanos(),
+            hasRoom,
+            new CompletableFuture<>());
     gated
-        .run(filter -> serve(taker, filter) || hold(taker))
+        .run(leads.get(), filter -> serve(taker, filter) || hold(taker))
         .whenComplete(
             (ignored, error) -> {
               if (error != null) {
@@ -88,8 +101,15 @@ final class JobDispatch {
     } else if (!waiting.isEmpty()) {
       offering = true;
       // A taker that joins meanwhile has just passed a barrier of its own.
-      gated.run(this::serveWaiting).whenCompleteAsync((served, error) -> offered(error), loop);
+      gated
+          .run(waiting.element().leads().get(), this::serveWaiting)
+          .whenCompleteAsync((served, error) -> offered(error), loop);
     }
+  }
+
+  /** Once the loop has stopped. */
+  void abandon(Consumer<CompletableFuture<?>> end) {
+    waiting.forEach(taker -> end.accept(taker.jobs()));
   }
 
   private boolean serveWaiting(ReadFilter filter) {

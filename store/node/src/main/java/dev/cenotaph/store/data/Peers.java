@@ -31,10 +31,12 @@ public final class Peers {
   private final NodeConfig config;
   private final StoreSpec store;
   private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
+  private volatile boolean replicated;
 
   public Peers(NodeConfig config) {
     this.config = config;
     store = storeOf(config);
+    replicated = store.copies() > 1 || Layout.shardsOf(config).size() > 1;
   }
 
   /** Throws {@link IllegalArgumentException} if the node's name and number disagree. */
@@ -56,6 +58,19 @@ public final class Peers {
 
   public void learn(StoreShards shards) {
     heard.put(shards.getStore(), shards);
+    if (shards.getStore().equals(store.name())
+        && shards.getShardsList().stream().anyMatch(shard -> shard.getCopiesCount() > 1)) {
+      replicated = true;
+    }
+  }
+
+  /** Whether the store's shards are known to have several copies. It never turns false again. */
+  public boolean replicated() {
+    return replicated;
+  }
+
+  public boolean awaitsMap() {
+    return !heard.containsKey(store.name());
   }
 
   /**
@@ -112,7 +127,7 @@ public final class Peers {
       return Strings.emptyToNull(state.get().getPrimary());
     }
     StoreSpec spec = config.cluster().store(storeName);
-    return spec.copies() == 1 ? spec.nodeName(shard) : null;
+    return spec.copies() == 1 && !(replicated && spec.equals(store)) ? spec.nodeName(shard) : null;
   }
 
   private Optional<ShardState> state(String storeName, int shard) {

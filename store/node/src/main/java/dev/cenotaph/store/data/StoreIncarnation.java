@@ -37,6 +37,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     epochId = marker.logId();
     jobs =
         rows instanceof JobQueue queue
-            ? new JobDispatch(queue, engineLoop, work -> gated(work, engineLoop))
+            ? new JobDispatch(queue, engineLoop, (leads, work) -> gated(leads, work, engineLoop))
             : null;
     applier =
         new Applier(
@@ -95,7 +96,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     engineLoop,
                     layout.fences(),
                     layout.auditSpool(),
-                    custody));
+                    custody,
+                    context.diskId()));
     replayer = new Replayer(fencing.gate(), applier, context.counts(), marker.offset());
   }
 
@@ -137,22 +139,36 @@ public final class StoreIncarnation implements OpenData, Closeable {
     };
   }
 
-  public <T> CompletableFuture<T> read(Store.Query<T> query) {
-    return gated(filter -> Io.call(() -> query.run(engine.rows(), filter)), readers);
+  /** The query runs once both the gate and {@code leads} allow it. */
+  public <T> CompletableFuture<T> read(CompletableFuture<Void> leads, Store.Query<T> query) {
+    return gated(leads, filter -> Io.call(() -> query.run(engine.rows(), filter)), readers);
   }
 
+  /** {@code leads} is asked afresh before each hand-out. */
   public CompletableFuture<List<StoredRow>> take(
-      int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
+      Supplier<CompletableFuture<Void>> leads,
+      int max,
+      Duration visibility,
+      Duration wait,
+      BooleanSupplier hasRoom) {
     return jobs == null
         ? CompletableFuture.failedFuture(new IllegalArgumentException("This store is no queue"))
-        : jobs.take(max, visibility, wait, hasRoom);
+        : jobs.take(leads, max, visibility, wait, hasRoom);
   }
 
-  private <T> CompletableFuture<T> gated(Function<ReadFilter, T> work, Executor on) {
+  private <T> CompletableFuture<T> gated(
+      CompletableFuture<Void> leads, Function<ReadFilter, T> work, Executor on) {
+    if (leads.isCompletedExceptionally()) {
+      return leads.thenCompose(never -> new CompletableFuture<>());
+    }
     CompletableFuture<T> result =
         fencing
             .gate()
-            .read(filter -> applier.caughtUp().thenApplyAsync(ready -> work.apply(filter), on));
+            .read(
+                filter ->
+                    leads
+                        .thenCompose(confirmed -> applier.caughtUp())
+                        .thenApplyAsync(ready -> work.apply(filter), on));
     long id = readCount.incrementAndGet();
     reading.put(id, result);
     result.whenComplete((value, error) -> reading.remove(id));
@@ -280,6 +296,9 @@ public final class StoreIncarnation implements OpenData, Closeable {
     readers.shutdown();
     Uninterruptibles.awaitTerminationUninterruptibly(readers);
     reading.values().forEach(StoreIncarnation::abandon);
+    if (jobs != null) {
+      jobs.abandon(StoreIncarnation::abandon);
+    }
     checkpoint();
     engine.close();
   }

@@ -19,9 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BoundedReadsTest {
-  private static final BoundedReads.Take ONE =
-      new BoundedReads.Take(1, Duration.ofHours(1), Duration.ZERO);
-
   @Test
   void aTakeThatFindsNoThreadToSendOnLeavesTheJobUntaken(@TempDir Path folder) throws IOException {
     Capacity capacity = Capacity.of(1 << 30, 128);
@@ -34,15 +31,16 @@ class BoundedReadsTest {
     try (ApiFixture api = new ApiFixture(folder, StoreKind.QUEUE, 1)) {
       Value large = new Value.InMemory(ByteString.copyFrom(new byte[2 * Capacity.SMALL_BYTES]));
       api.store.apply(new Change.Put(1, "ann", 1, "k", large));
-      BoundedReads reads = new BoundedReads(api.store, capacity);
+      BoundedReads reads = new BoundedReads(capacity);
+      var one = new BoundedReads.Take(api.store::take, 1, Duration.ofHours(1), Duration.ZERO);
       Claim memory = capacity.memory().claim(worker, "app");
 
-      assertThatThrownBy(() -> reads.take(memory, senders.claim(worker, "app"), ONE).join())
+      assertThatThrownBy(() -> reads.take(memory, senders.claim(worker, "app"), one).join())
           .hasCauseInstanceOf(OverloadedException.class);
 
       others.close();
       more.close();
-      assertThat(reads.take(memory, senders.claim(worker, "app"), ONE).join()).hasSize(1);
+      assertThat(reads.take(memory, senders.claim(worker, "app"), one).join()).hasSize(1);
       assertThat(senders.held()).isOne();
     }
   }

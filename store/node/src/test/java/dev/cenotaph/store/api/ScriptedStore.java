@@ -17,13 +17,16 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.store.BackupInfo;
+import dev.cenotaph.store.MisdirectedException;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
+import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Upload;
 import dev.cenotaph.store.Write;
+import dev.cenotaph.store.data.Answers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,25 +41,37 @@ final class ScriptedStore implements Store {
   final AtomicInteger writesSeen = new AtomicInteger();
   final AtomicInteger openUploads = new AtomicInteger();
   volatile Function<Write, Rejection> verdict = write -> null;
+  volatile boolean leads = true;
   volatile RuntimeException readFailure;
   volatile Runnable afterRead = () -> {};
 
   private final StoreSpec spec;
+  private final int shard;
   private final RowEngine engine;
   private long offset;
 
-  ScriptedStore(StoreSpec spec, RowEngine engine) {
+  ScriptedStore(StoreSpec spec, int shard, RowEngine engine) {
+    this.shard = shard;
     this.spec = spec;
     this.engine = engine;
   }
 
   @Override
-  public StoreSpec spec() {
-    return spec;
+  public int shard() {
+    return shard;
   }
 
   @Override
-  public synchronized void write(List<Write> writes, Outcomes outcomes) {
+  public boolean leads() {
+    return leads;
+  }
+
+  @Override
+  public ShardWriter writer() {
+    return leads ? this::write : (writes, outcomes) -> new Answers(outcomes).notPrimary(writes);
+  }
+
+  private synchronized void write(List<Write> writes, Outcomes outcomes) {
     for (Write write : writes) {
       writesSeen.incrementAndGet();
       Rejection rejection = verdict.apply(write);
@@ -102,6 +117,12 @@ final class ScriptedStore implements Store {
 
   @Override
   public <T> CompletableFuture<T> read(Query<T> query) {
+    return leads
+        ? run(query)
+        : CompletableFuture.failedFuture(MisdirectedException.notPrimary(shard, ApiFixture.OTHER));
+  }
+
+  private <T> CompletableFuture<T> run(Query<T> query) {
     return CompletableFuture.supplyAsync(
         () -> {
           if (readFailure != null) {
@@ -114,9 +135,9 @@ final class ScriptedStore implements Store {
   }
 
   @Override
-  public CompletableFuture<Long> count(String subject) {
-    return read(
-        (rows, filter) -> rows.verifier().count(List.of(new Target(subject, Long.MAX_VALUE)))[0]);
+  public CompletableFuture<long[]> count(List<String> subjects) {
+    List<Target> all = subjects.stream().map(name -> new Target(name, Long.MAX_VALUE)).toList();
+    return run((rows, filter) -> rows.verifier().count(all));
   }
 
   @Override
@@ -136,7 +157,7 @@ final class ScriptedStore implements Store {
 
   @Override
   public CompletableFuture<BackupInfo> backup() {
-    return CompletableFuture.completedFuture(new BackupInfo("/backups/1", 7, 0, 1, 0));
+    return CompletableFuture.completedFuture(new BackupInfo("/backups/" + (shard + 1), 7, 0, 1, 0));
   }
 
   @Override

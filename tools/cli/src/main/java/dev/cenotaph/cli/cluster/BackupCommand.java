@@ -12,6 +12,7 @@ public final class BackupCommand extends NodeCommand {
   @Override
   protected void run() throws IOException {
     JsonNode backup = httpApi().backup(node);
-    print(backup, "Backed up " + node + " to " + backup.path("path").asText());
+    print(
+        backup, "Backed up " + node + " to " + String.join(", ", backup.findValuesAsText("path")));
   }
 }

@@ -10,6 +10,9 @@ import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "restore",
     description = {
-      "Put a stopped store node's newest backup in place of its data.",
+      "Put a stopped store node's newest backup in place of its data, for each of its copies that has one.",
       "When it starts, it rolls forward from the log and sweeps every erasure since the backup before it serves.",
       "On an authority node, this is \"recover\" with a backup as one more source."
     },
@@ -42,24 +45,32 @@ public final class RestoreCommand extends RecoverCommand {
         from == null && options.lost.isEmpty() && options.overruled.isEmpty(),
         "--from, --lost and --overrule are for an authority node");
     LocalCluster cluster = withNodeStopped();
-    BackupInfo backup;
+    List<BackupInfo> backups;
     try {
-      backup = restore(cluster.layout().config(node));
+      backups = restore(cluster.layout().config(node));
     } catch (IllegalStateException e) {
       throw new Failure(Failure.Kind.REFUSED, e.getMessage());
     }
-    print(
-        backup,
-        "Restored %s from the backup of %s. \"cenotaph start %s\" starts it."
-            .formatted(node, Instant.ofEpochMilli(backup.takenAtMs()), node));
+    String start = "\"cenotaph start %s\" starts it.".formatted(node);
+    if (backups.size() == 1) {
+      BackupInfo backup = backups.get(0);
+      print(backup, "Restored %s from the backup of %s. %s".formatted(node, when(backup), start));
+    } else {
+      String each =
+          backups.stream()
+              .map(backup -> "  %s, of %s\n".formatted(backup.path(), when(backup)))
+              .collect(Collectors.joining());
+      print(Map.of("items", backups), "Restored the copies on " + node + " from\n" + each + start);
+    }
+  }
+
+  private static Instant when(BackupInfo backup) {
+    return Instant.ofEpochMilli(backup.takenAtMs());
   }
 
   /** A host's bundle holds no token, and whoever can write to its folders needs none. */
-  private BackupInfo restore(NodeConfig config) throws IOException {
+  private List<BackupInfo> restore(NodeConfig config) throws IOException {
     String token = System.getenv().getOrDefault(TOKEN_VARIABLE, clusterFile().tokens().operator());
-    if (token.isEmpty()) {
-      return Restore.newest(config);
-    }
-    return Restore.newest(config, operator(config));
+    return Restore.eachCopy(config, token.isEmpty() ? Restore.localUser() : operator(config));
   }
 }

@@ -1,0 +1,26 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copies, as its APIs see them. Copies may be added. Any thread may call. */
+public interface NodeCopies {
+  /** Its number of copies may be out of date. */
+  StoreSpec spec();
+
+  /** Whether the store's shards are known to have several copies. */
+  boolean replicated();
+
+  /** Whether the authority has yet to say where the store's shards are. */
+  boolean awaitsMap();
+
+  @Nullable Store copy(int shard);
+
+  /** In shard order, and never none. */
+  List<Store> copies();
+
+  /** The shard's primary, as far as this node knows. */
+  @Nullable NodeSpec primaryOf(int shard);
+}
