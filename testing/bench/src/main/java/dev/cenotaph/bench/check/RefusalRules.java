@@ -11,8 +11,10 @@ import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Disturbance;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One subject's refusals are all deserved, and match its audit events one for one. */
 record RefusalRules(CheckContext context, Timeline timeline) {
@@ -24,8 +26,6 @@ record RefusalRules(CheckContext context, Timeline timeline) {
 
   /** As much as an audit event tells of the write that caused it. */
   private record Cause(int store, long generation) {}
-
-  private record Unheard(Cause cause, int node, long bootId) {}
 
   void check(List<Event> events) {
     List<Refused> refusals = new ArrayList<>();
@@ -65,24 +65,24 @@ record RefusalRules(CheckContext context, Timeline timeline) {
 
   /**
    * A write whose answer was lost may have been refused, once. One that the client may have sent
-   * again may also have been refused, unheard, once by each process that it reached.
+   * again may have been refused each time, and the app hears of the last at most.
    */
   private void blameUnanswered(Iterable<Audited> unclaimed, List<Event> events) {
     Multiset<Cause> unanswered = HashMultiset.create();
-    Multiset<Cause> resent = HashMultiset.create();
+    Set<Cause> resent = new HashSet<>();
     for (Event event : events) {
       if (event instanceof Write write) {
         Cause cause = new Cause(write.store(), write.generation());
         unanswered.add(cause, write.outcome() == Outcome.UNKNOWN ? 1 : 0);
-        resent.add(cause, mayHaveBeenResent(write) ? 1 : 0);
+        if (mayHaveBeenResent(write)) {
+          resent.add(cause);
+        }
       }
     }
-    Multiset<Unheard> unheard = HashMultiset.create();
     for (Audited audited : unclaimed) {
       Refusal refusal = audited.refusal();
       Cause cause = new Cause(context.stores().storeOf(refusal.node()), refusal.observed());
-      int before = unheard.add(new Unheard(cause, refusal.node(), refusal.bootId()), 1);
-      if (before >= resent.count(cause) && !unanswered.remove(cause)) {
+      if (!resent.contains(cause) && !unanswered.remove(cause)) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
       }
     }

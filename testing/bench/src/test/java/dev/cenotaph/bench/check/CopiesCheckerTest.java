@@ -149,15 +149,15 @@ class CopiesCheckerTest extends TinyHistories {
   }
 
   @Test
-  void aResentWriteExplainsOneUnheardRefusalOfEachProcess() throws IOException {
+  void onlyAWriteThatMetADisturbanceExplainsUnheardRefusals() throws IOException {
     Write write = write(SEARCH, 1, 10, ACCEPTED);
     Row row = row(SEARCH, write);
     disturbances.add(new Disturbance(LOG, 0, 100));
     disturbances.add(new Disturbance(SEARCH, 21, 100));
     breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, audited(FIRST, 1));
     disturbances.add(new Disturbance(SEARCH, 15, 100));
-    passes(write, row, audited(FIRST, 1), audited(SECOND, 1));
-    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, audited(FIRST, 1), audited(FIRST, 2));
+    passes(write, row, audited(FIRST, 1), audited(FIRST, 2), audited(SECOND, 1));
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, audited(FIRST, 1), audited(FIRST, 1));
   }
 
   @Test
