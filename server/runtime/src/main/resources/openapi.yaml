@@ -759,6 +759,36 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/write-off:
+    post:
+      operationId: writeOffNode
+      tags: [authority]
+      summary: "Stop waiting for a store node's copies; this is no confirmation, and is refused for a shard's last copy"
+      security: [{token: [operator]}]
+      parameters: [{name: node, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason]
+              additionalProperties: false
+              properties:
+                reason: {type: string}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, written_off_disks]
+                additionalProperties: false
+                properties:
+                  node: {type: string}
+                  written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
       operationId: listAlerts
@@ -1224,6 +1254,7 @@ components:
         id: {type: string}
         request: {$ref: "#/components/schemas/Erasure"}
         pending_stores: {type: array, items: {type: string}}
+        pending_nodes: {type: array, items: {type: string}}
         store: {type: string}
     Subject:
       type: object
@@ -1235,7 +1266,7 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained]
+      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1243,6 +1274,7 @@ components:
         generation: {type: [integer, "null"]}
         state: {type: string, enum: [partial, complete, held, cancelled]}
         pending_stores: {type: array, items: {type: string}}
+        pending_nodes: {type: array, items: {type: string}, description: "The nodes whose copies have not confirmed"}
         stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Progress"}}
         requested_by: {type: string}
         requested_at: {type: [string, "null"], format: date-time}
@@ -1255,16 +1287,31 @@ components:
         cancelled_at: {type: [string, "null"], format: date-time}
         first_completed_at: {type: [string, "null"], format: date-time, description: "It stays when a lapse or a new store makes the erasure partial again"}
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
-        nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost"}
+        nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
         reopened_at: {type: [string, "null"], format: date-time}
         reopened_by: {type: [string, "null"]}
         retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
+        written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
+    WrittenOffDisk:
+      description: One shard's copy on a disk that nothing waits for. This is never a confirmation.
+      type: object
+      required: [store, node, shard, disk_id, at, by, reason, wiped_at]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        node: {type: string}
+        shard: {type: integer}
+        disk_id: {type: [string, "null"], description: "In hexadecimal; null if the node never gave one"}
+        at: {type: string, format: date-time}
+        by: {type: string, description: "The operator's token, or the node if it started on another disk"}
+        reason: {type: string}
+        wiped_at: {type: [string, "null"], format: date-time, description: "When the node said that it had wiped the disk"}
     Progress:
       type: object
       required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired, rows_kept, stored_as]
       additionalProperties: false
       properties:
-        rows_removed: {type: integer}
+        rows_removed: {type: integer, description: "The largest count of any one copy"}
         count_exact: {type: boolean, description: "False while pending, and whenever rows_removed is only a lower bound"}
         attempts: {type: integer}
         last_error: {type: [string, "null"]}
@@ -1277,7 +1324,7 @@ components:
         stored_as: {type: array, items: {type: string}, description: "Other spellings of the id that have rows here, and hold the erasure up"}
     ErasureSummary:
       type: object
-      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained]
+      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1292,9 +1339,10 @@ components:
         at_risk: {type: boolean}
         hold_reasons: {type: array, items: {type: string}}
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
-        nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost"}
+        nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
         reopened_at: {type: [string, "null"], format: date-time}
         retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
+        written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
     BatchResult:
       type: object
       required: [id, subject, generation, result]
@@ -1425,7 +1473,7 @@ components:
         token: {type: string}
     Store:
       type: object
-      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes]
+      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks]
       additionalProperties: false
       properties:
         name: {type: string}
@@ -1488,12 +1536,16 @@ components:
       type: string
       description: A node is degraded if some of its copies serve and the rest are down.
       enum: [serving, starting, quarantined, diverged, superseded, unregistered, misconfigured, degraded, down, written_off]
+        written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
     StoreNode:
+      description: One node's copy of one shard
       type: object
-      required: [name, incarnation, backlog, last_receipt_at, last_purge_at, quarantined_since, patrol, faults]
+      required: [name, incarnation, backlog, last_receipt_at, last_purge_at, quarantined_since, patrol, faults, shard, written_off]
       additionalProperties: false
       properties:
         name: {type: string}
+        shard: {type: integer}
+        written_off: {type: boolean, description: "By an operator, and the node has not started on a new disk since"}
         incarnation: {type: integer}
         backlog: {type: integer}
         last_receipt_at: {type: [string, "null"], format: date-time}
@@ -1571,6 +1623,22 @@ components:
               retention_ended_at: {type: [string, "null"], format: date-time}
               other_subjects: {type: array, items: {type: object}, description: "Spellings whose rows an operator declared to be someone else's"}
               withdrawals: {type: array, items: {type: object}, description: "When a fault or a failing sweep took the confirmation back"}
+              copies:
+                description: Every disk that answers for the erasure, or did until it was written off
+                type: array
+                items:
+                  type: object
+                  required: [node, shard, status]
+                  properties:
+                    node: {type: string}
+                    shard: {type: integer}
+                    status: {type: string, enum: [confirmed, joining, written_off, retained, retired_unconfirmed]}
+                    rows_removed: {type: integer}
+                    verified: {type: [object, "null"], description: "Null unless this copy itself counted zero"}
+                    purged_at: {type: [string, "null"], format: date-time}
+                    last_clean_patrol_at: {type: [string, "null"], format: date-time}
+                    written_off_at: {type: [string, "null"], format: date-time}
+        written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
         unconfirmed_stores: {type: array, items: {type: string}}
         nothing_found: {type: boolean}
         algorithm: {type: string}

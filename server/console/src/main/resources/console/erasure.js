@@ -24,6 +24,7 @@ import {
   stateBadge,
   table,
 } from "./widgets.js";
+import { writtenOffWords } from "./written-off.js";
 
 const EVENTS_READ = 500;
 
@@ -89,6 +90,7 @@ function storesOf(erasure, paused) {
       ...store,
       name,
       pending: erasure.pending_stores.includes(name),
+      pendingNodes: erasure.pending_nodes.filter((node) => node.replace(/-\d+$/, "") === name),
       paused: paused.includes(name),
     }))
     .sort((a, b) => b.pending - a.pending);
@@ -98,6 +100,7 @@ function storeStatus(store) {
   if (store.pending)
     return [
       badge("warn", store.lapses ? "◐ Rows came back" : "◐ Pending"),
+      muted(some(store.pendingNodes)),
       store.paused && badge("hold", "Sweeps paused"),
     ];
   if (store.rows_kept > 0) return badge("hold", `Keeps ${count(store.rows_kept, "row")}`);
@@ -165,7 +168,13 @@ function verdict(erasure) {
 }
 
 /** What keeps an erasure from meaning that no store holds the person. */
-function cautions({ nothing_found, unconfirmed_stores, reopened_at, reopened_by }) {
+function cautions({
+  nothing_found,
+  unconfirmed_stores,
+  written_off_disks,
+  reopened_at,
+  reopened_by,
+}) {
   return [
     nothing_found &&
       notice(
@@ -177,6 +186,7 @@ function cautions({ nothing_found, unconfirmed_stores, reopened_at, reopened_by 
         "warn",
         `Retired without confirming: ${unconfirmed_stores.join(", ")}. Not checked, so rows may remain there.`,
       ),
+    ...written_off_disks.map((disk) => notice("warn", writtenOffWords(disk))),
     reopened_at &&
       notice(
         "warn",

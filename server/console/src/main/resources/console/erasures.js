@@ -18,6 +18,7 @@ import {
   table,
   tile,
 } from "./widgets.js";
+import { writtenOffNodes } from "./written-off.js";
 
 const STATES = [
   ["", "Any"],
@@ -47,6 +48,7 @@ const COLUMNS = [
     stateBadge(e.state),
     e.nothing_found && badge("warn", "No rows found"),
     e.unconfirmed_stores.length > 0 && badge("warn", `Not checked: ${some(e.unconfirmed_stores)}`),
+    e.written_off_disks.length > 0 && badge("warn", `Written off: ${some(writtenOffNodes(e))}`),
     e.reopened_at && badge("plain", "Reopened"),
   ]),
   column("Waiting for", (e) =>
@@ -156,6 +158,7 @@ async function exportList(filter, signal) {
         e.unconfirmed_stores.join(" "),
         String(e.nothing_found),
         e.reopened_at,
+        writtenOffNodes(e).join(" "),
       ]),
     );
     if (rows.length > EXPORT_ITEMS)
@@ -176,6 +179,7 @@ async function exportList(filter, signal) {
       "unconfirmed_stores",
       "nothing_found",
       "reopened_at",
+      "written_off_nodes",
     ],
     rows,
   );

@@ -15,6 +15,7 @@ import {
   stack,
   table,
 } from "./widgets.js";
+import { writtenOffWords } from "./written-off.js";
 
 const ALERTS_SHOWN = 20;
 
@@ -30,6 +31,7 @@ export function storesPage({ signal, operator, pulse }) {
   const [alarms, plots, list] = [stack(), h("div", { class: "columns" }), stack()];
   pulse.watch(signal, ({ stores, alerts }, samples) => {
     const failing = alerts.filter((alert) => !alert.fault);
+    const disks = stores.flatMap((store) => store.written_off_disks);
     const partial = samples.map((s) => [s.atMs, s.counts.partial]);
     update(
       alarms,
@@ -46,10 +48,7 @@ export function storesPage({ signal, operator, pulse }) {
       plotCard("Completed per second", completions(samples)),
     );
     const columns = [
-      column("Store", (s) => [
-        h("strong", null, s.name),
-        muted(s.kind, s.nodes.length > 1 && ` × ${s.nodes.length}`),
-      ]),
+      column("Store", (s) => [h("strong", null, s.name), muted(s.kind, layout(s))]),
       column("Health", health),
       numeric("Backlog", (s) => s.backlog),
       column("Trend", (s) => plot(`Backlog of ${s.name}`, backlogs(samples, s.name))),
@@ -71,16 +70,29 @@ export function storesPage({ signal, operator, pulse }) {
           "Backlog counts the fence log entries that a store's slowest node has yet to confirm.",
         ),
       ),
+      disks.length > 0 &&
+        card(
+          "Written-off disks",
+          disks.map((disk) => h("p", null, writtenOffWords(disk))),
+        ),
     );
   });
   return stack(heading("Stores"), alarms, plots, list);
 }
 
+function layout({ nodes }) {
+  const shards = new Set(nodes.map((node) => node.shard)).size;
+  const copies = nodes.length / shards;
+  return [shards > 1 && ` × ${shards}`, copies > 1 && `, ${copies} copies`];
+}
+
 function health(store) {
   if (store.state === "retired") return badge("plain", "Retired");
-  const quarantined = store.nodes.filter((node) => node.quarantined_since);
+  const named = (test) => [...new Set(store.nodes.filter(test).map((node) => node.name))];
+  const quarantined = named((node) => node.quarantined_since && !node.written_off);
   return [
-    quarantined.map((node) => badge("bad", `Quarantined: ${node.name}`)),
+    quarantined.map((name) => badge("bad", `Quarantined: ${name}`)),
+    named((node) => node.written_off).map((name) => badge("bad", `Written off: ${name}`)),
     store.state === "faulty"
       ? badge("bad", "Faulty")
       : store.backlog > 0
@@ -94,7 +106,8 @@ function health(store) {
 
 /** That of the node which has been quiet the longest. */
 function lastReceipt({ nodes }) {
-  return relative(nodes.map((node) => node.last_receipt_at ?? "").sort()[0]) ?? "none";
+  const counted = nodes.filter((node) => !node.written_off);
+  return relative(counted.map((node) => node.last_receipt_at ?? "").sort()[0]) ?? "none";
 }
 
 function backlogs(samples, name) {

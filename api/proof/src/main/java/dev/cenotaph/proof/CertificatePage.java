@@ -56,6 +56,9 @@ public final class CertificatePage {
         "First complete at", "first_completed_at",
         "This copy issued at", "issued_at");
     stores();
+    if (!words.copies().isEmpty()) {
+      list("Copies", words.copies());
+    }
     if (!words.coverage().isEmpty()) {
       list("Tables covered", words.coverage());
     }

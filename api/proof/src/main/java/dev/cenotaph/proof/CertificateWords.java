@@ -58,6 +58,7 @@ public record CertificateWords(JsonNode certificate) {
     for (JsonNode store : certificate.path("unconfirmed_stores")) {
       cautions.add(say("%s was retired without confirming. Its data is not covered.", store));
     }
+    certificate.path("written_off_disks").forEach(disk -> cautions.add(writtenOff(disk)));
     for (Map.Entry<String, JsonNode> store : certificate.path("stores").properties()) {
       for (JsonNode word : store.getValue().path("other_subjects")) {
         cautions.add(
@@ -82,7 +83,7 @@ public record CertificateWords(JsonNode certificate) {
         cautions.add(
             say(
                 "Lapse in %s: a %s found rows at %s. Zero was verified again: %s.",
-                store.getKey(),
+                place(store, lapse),
                 lapse.path("found_by"),
                 lapse.path("found_at"),
                 lapse.path("verified_again_at").asText("never")));
@@ -98,6 +99,55 @@ public record CertificateWords(JsonNode certificate) {
     return cautions;
   }
 
+  /** Takes a written-off disk, in the form that certificates and the HTTP API share. */
+  public static String writtenOff(JsonNode disk) {
+    return say(
+        "The disk of %s with shard %s was written off by %s at %s (%s). %s",
+        disk.path("node"),
+        disk.path("shard"),
+        disk.path("by"),
+        disk.path("at"),
+        disk.path("reason"),
+        disk.hasNonNull("wiped_at")
+            ? say("The node reported at %s that it had wiped it.", disk.path("wiped_at"))
+            : "It is NOT covered, and may still hold data.");
+  }
+
+  /** A line for each copy, in the stores that have had more than one. */
+  public List<String> copies() {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode store : certificate.path("stores")) {
+      if (store.path("copies").size() > 1) {
+        store.path("copies").forEach(copy -> lines.add(copy(copy)));
+      }
+    }
+    return lines;
+  }
+
+  private static String copy(JsonNode copy) {
+    String counted =
+        copy.hasNonNull("verified")
+            ? say(
+                "verified zero at %s. Bytes purged: %s.",
+                copy.at("/verified/at"), copy.path("purged_at").asText("not yet"))
+            : "has NOT confirmed.";
+    String standing =
+        switch (copy.path("status").asText()) {
+          case "written_off" ->
+              say(" Its disk was written off at %s.", copy.path("written_off_at"));
+          case "joining" -> " It is a new copy, and sweeps before it serves.";
+          default -> "";
+        };
+    return say("%s, shard %s, %s%s", copy.path("node"), copy.path("shard"), counted, standing);
+  }
+
+  /** The store, or the node of one of its records if it has had several copies. */
+  private static String place(Map.Entry<String, JsonNode> store, JsonNode record) {
+    return store.getValue().path("copies").size() > 1
+        ? record.path("node").asText()
+        : store.getKey();
+  }
+
   /** What has happened since the erasure, other than the cautions. */
   public List<String> since() {
     List<String> events = new ArrayList<>(List.of(refusals()));
@@ -106,7 +156,7 @@ public record CertificateWords(JsonNode certificate) {
         events.add(
             say(
                 "%s started on older data at %s, and had verified %s again by %s.",
-                store.getKey(),
+                place(store, restore),
                 restore.path("noticed_at"),
                 keptRows(store.getValue()) ? "the erasure" : "zero",
                 restore.path("verified_again_at")));
@@ -181,7 +231,7 @@ public record CertificateWords(JsonNode certificate) {
             say(
                 "Backup %s of %s, taken at %s, predates the %s and expires at %s.%s",
                 backup.path("id"),
-                store.getKey(),
+                place(store, backup),
                 backup.path("taken_at"),
                 backup.path("predates_erasure").asBoolean() ? "erasure" : "purge",
                 backup.path("expires_at"),

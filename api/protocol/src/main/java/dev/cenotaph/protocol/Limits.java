@@ -10,5 +10,8 @@ public final class Limits {
   public static final int PAGE_ROWS = 1000;
   public static final int SUBJECTS_PER_CALL = 10_000;
 
+  /** How far past every known offset a store's log starts if it replaces one that was lost. */
+  public static final long OFFSETS_SKIPPED_BY_LOSS = 1L << 40;
+
   private Limits() {}
 }

@@ -84,12 +84,13 @@ class OpenApiTest {
     eraseAndProve();
     holdAndCancel();
     administer();
-    // These need a lost log, a store that has ids in other spellings, and nodes laid out by the
-    // command line.
+    // These need a lost log, a store that has ids in other spellings, one with three copies, and
+    // nodes laid out by the command line.
     assertThat(api.neverSucceeded())
         .containsExactly(
             "POST /v1/accept-loss",
             "POST /v1/erasures/{id}/other-subjects",
+            "POST /v1/nodes/{node}/write-off",
             "POST /v1/stores",
             "POST /v1/stores/{store}/copies");
   }

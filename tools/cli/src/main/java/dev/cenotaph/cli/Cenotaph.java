@@ -14,6 +14,7 @@ import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
 import dev.cenotaph.cli.controls.HoldCommands;
+import dev.cenotaph.cli.controls.NodeCommands;
 import dev.cenotaph.cli.controls.NodesCommand;
 import dev.cenotaph.cli.controls.OtherSubjectCommand;
 import dev.cenotaph.cli.controls.RetryCommand;
@@ -98,6 +99,7 @@ public final class Cenotaph {
           ShardsCommand.class,
           HoldCommands.class,
           StoreCommands.class,
+          NodeCommands.class,
           TokenCommands.class,
           WebhookCommands.class,
           RecheckCommand.class,

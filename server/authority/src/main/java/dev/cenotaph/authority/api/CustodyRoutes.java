@@ -36,7 +36,7 @@ final class CustodyRoutes {
 
   record RecheckView(String subject, String erasureId, boolean clean, Map<String, Result> stores) {}
 
-  /** A store's count, or why there is none. {@code rows} includes those that are kept. */
+  /** A store's highest count, or why there is none. {@code rows} includes those that are kept. */
   record Result(
       @Nullable Long rows,
       long rowsKept,
@@ -58,7 +58,7 @@ final class CustodyRoutes {
           failed ? null : result.getRows() + Leftover.keptRows(left),
           Leftover.keptRows(left),
           Calls.time(store.getRecheck().getAtMs()),
-          store.getNode(),
+          store.getRecheck().getNode(),
           failed ? error : null);
     }
   }

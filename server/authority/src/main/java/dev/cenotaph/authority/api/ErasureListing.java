@@ -51,7 +51,8 @@ final class ErasureListing {
       List<String> unconfirmedStores,
       boolean nothingFound,
       @Nullable String reopenedAt,
-      List<RetainedView> retained) {}
+      List<RetainedView> retained,
+      List<WrittenOffView> writtenOffDisks) {}
 
   /** {@code retained} are those of the partial ones that wait only for kept rows. */
   record Counts(
@@ -186,7 +187,8 @@ final class ErasureListing {
         erasure.getUnconfirmedStoresList(),
         erasure.getNothingFound(),
         Calls.time(erasure.getReopenedAtMs()),
-        RetainedView.of(erasure));
+        RetainedView.of(erasure),
+        WrittenOffView.of(erasure.getWrittenOffDisksList()));
   }
 
   private static Item item(HeldRequest request, HoldBook book) {
@@ -208,6 +210,7 @@ final class ErasureListing {
         List.of(),
         false,
         null,
+        List.of(),
         List.of());
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstCompletedAt it stays when a lapse or a new store makes the erasure partial again
  * @param unconfirmedStores retired without confirming, and so never checked
  * @param nothingFound no store that was checked held a row
+ * @param writtenOffDisks those that had not purged it, which nothing waits for
  * @param requestId the id that the request had while it was held
  */
 record ErasureView(
@@ -31,6 +32,7 @@ record ErasureView(
     @Nullable Long generation,
     State state,
     List<String> pendingStores,
+    List<String> pendingNodes,
     Map<String, Progress> stores,
     String requestedBy,
     @Nullable String requestedAt,
@@ -46,7 +48,8 @@ record ErasureView(
     boolean nothingFound,
     @Nullable String reopenedAt,
     @Nullable String reopenedBy,
-    List<RetainedView> retained) {
+    List<RetainedView> retained,
+    List<WrittenOffView> writtenOffDisks) {
 
   enum State {
     @JsonProperty("partial")
@@ -131,6 +134,7 @@ record ErasureView(
         erasure.getGeneration(),
         state,
         erasure.getPendingStoresList(),
+        erasure.getPendingNodesList(),
         stores,
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
@@ -146,7 +150,8 @@ record ErasureView(
         erasure.getNothingFound(),
         Calls.time(erasure.getReopenedAtMs()),
         Strings.emptyToNull(erasure.getReopenedBy()),
-        RetainedView.of(erasure));
+        RetainedView.of(erasure),
+        WrittenOffView.of(erasure.getWrittenOffDisksList()));
   }
 
   private static ErasureView of(HeldRequest request, HoldBook book) {
@@ -157,6 +162,7 @@ record ErasureView(
         request.getSubject(),
         null,
         state,
+        List.of(),
         List.of(),
         Map.of(),
         request.getBy(),
@@ -175,6 +181,7 @@ record ErasureView(
         false,
         null,
         null,
+        List.of(),
         List.of());
   }
 

@@ -34,10 +34,14 @@ final class RegisteredStores {
       @Nullable String registeredAt,
       @Nullable String retiredAt,
       PatrolView patrol,
-      List<NodeView> nodes) {}
+      List<NodeView> nodes,
+      List<WrittenOffView> writtenOffDisks) {}
 
+  /** One node's copy of one shard. */
   record NodeView(
       String name,
+      int shard,
+      boolean writtenOff,
       long incarnation,
       long backlog,
       @Nullable String lastReceiptAt,
@@ -107,6 +111,8 @@ final class RegisteredStores {
                 node ->
                     new NodeView(
                         node.name(),
+                        node.shard(),
+                        node.writtenOff(),
                         node.incarnation(),
                         node.backlog(),
                         Calls.time(node.lastReceiptAtMs()),
@@ -117,7 +123,8 @@ final class RegisteredStores {
             .toList();
     long backlog = nodes.stream().mapToLong(NodeView::backlog).max().orElse(0);
     StoreStatus.Decision retired = store.retired();
-    boolean faulty = nodes.stream().anyMatch(node -> FaultView.anyStops(node.faults));
+    boolean faulty =
+        nodes.stream().anyMatch(node -> !node.writtenOff && FaultView.anyStops(node.faults));
     return new StoreView(
         store.name(),
         spec(store.name()).map(StoreSpec::kind).orElse(null),
@@ -127,7 +134,8 @@ final class RegisteredStores {
         backlog,
         Calls.time(store.registered().atMs()),
         retired == null ? null : Calls.time(retired.atMs()),
-        PatrolView.of(Lists.transform(store.nodes(), StoreStatus.NodeStatus::custody)),
-        nodes);
+        PatrolView.of(Lists.transform(store.counted(), StoreStatus.NodeStatus::custody)),
+        nodes,
+        WrittenOffView.of(store.writtenOff()));
   }
 }

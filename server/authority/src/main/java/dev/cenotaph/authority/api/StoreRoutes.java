@@ -54,6 +54,7 @@ final class StoreRoutes {
     routes.post(store + "/limit", this::limit, Role.OPERATOR);
     routes.post(store + "/retire", this::retire, Role.OPERATOR);
     routes.post("/v1/stores", this::register, Role.OPERATOR);
+    new WriteOffRoute(authority.controls()).addTo(routes);
   }
 
   private void limit(Context context) throws IOException {

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.proof;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.RetainedView;
+import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.http.Problem;
@@ -27,6 +28,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    * @param unconfirmedStores stores that were retired without confirming, before or after the
    *     request, of whose data nothing is known
    * @param state partial while any rows are retained, and otherwise complete
+   * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
    * @param nothingFound no store that confirmed held a row
    */
   record Statement(
@@ -46,13 +48,15 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       @Nullable Reopened reopened,
       String backupsNote,
       String state,
-      List<RetainedView> retained) {}
+      List<RetainedView> retained,
+      List<WrittenOffView> writtenOffDisks) {}
 
   record Reopened(@Nullable String at, String by) {}
 
   Statement certify(Erasure erasure) {
     if (erasure.getPendingStoresCount() > 0) {
-      throw partial(erasure.getPendingStoresList());
+      throw partial(erasure.getPendingStoresList())
+          .with("pending_nodes", erasure.getPendingNodesList());
     }
     long acknowledgedAtMs = acknowledgements.atMs(erasure.getId());
     Authority authority = trail.authority();
@@ -62,6 +66,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
     Map<String, StoreEvidence> stores = new TreeMap<>();
     List<String> unconfirmed = new ArrayList<>();
     List<RetainedView> retained = new ArrayList<>();
+    List<WrittenOffView> writtenOff = new ArrayList<>();
     for (StoreStatus store : Calls.await(authority.stores())) {
       StoreProgress progress = erasure.getStoresMap().get(store.name());
       Aftermath aftermath = since.getOrDefault(store.name(), Aftermath.getDefaultInstance());
@@ -71,6 +76,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       }
       StoreEvidence evidence = StoreEvidence.of(store, progress, aftermath);
       stores.put(store.name(), evidence);
+      writtenOff.addAll(WrittenOffView.of(aftermath.getWrittenOffDisksList()));
       aftermath
           .getAccount()
           .getLeftovers()
@@ -103,7 +109,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         reopening(erasure),
         BACKUPS_NOTE,
         retained.isEmpty() ? "complete" : "partial",
-        retained);
+        retained,
+        writtenOff);
   }
 
   private RefusedWrites refusedWrites(Erasure erasure) {

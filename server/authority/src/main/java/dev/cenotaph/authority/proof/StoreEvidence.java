@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param countExact false if {@code rowsRemoved} is only a lower bound
  * @param verified null unless the store has confirmed zero, and has not withdrawn that
+ * @param purgedAt when the last of its copies in service had purged
  * @param coverage null if the store names no tables
  */
 record StoreEvidence(
@@ -37,7 +38,8 @@ record StoreEvidence(
     InspectionEvidence.@Nullable Coverage coverage,
     @Nullable String retentionEndedAt,
     List<InspectionEvidence.OtherSubject> otherSubjects,
-    List<InspectionEvidence.Withdrawn> withdrawals) {
+    List<InspectionEvidence.Withdrawn> withdrawals,
+    List<Copy> copies) {
   static final String CONFIRMED = "confirmed";
   static final String UNCONFIRMED = "retired_unconfirmed";
 
@@ -46,14 +48,39 @@ record StoreEvidence(
 
   record Verified(@Nullable String at, long rows, String method, String node, long incarnation) {}
 
+  /**
+   * One node's disk.
+   *
+   * @param status {@code confirmed}, {@code written_off}, {@code retired_unconfirmed}, {@code
+   *     retained}, or {@code joining} for a new copy that will sweep before it serves
+   * @param verified null unless the copy itself counted zero, and has not withdrawn that
+   */
+  record Copy(
+      String node,
+      int shard,
+      String status,
+      long rowsRemoved,
+      @Nullable Verified verified,
+      @Nullable String purgedAt,
+      @Nullable String lastCleanPatrolAt,
+      @Nullable String writtenOffAt) {}
+
   record Retired(@Nullable String at, String by) {}
 
   record Rechecked(@Nullable String at, long rows, long incarnation) {}
 
-  record Restore(@Nullable String noticedAt, @Nullable String verifiedAgainAt, long incarnation) {}
+  record Restore(
+      @Nullable String noticedAt,
+      @Nullable String verifiedAgainAt,
+      long incarnation,
+      String node) {}
 
   record Lapsed(
-      @Nullable String foundAt, String foundBy, long rows, @Nullable String verifiedAgainAt) {}
+      @Nullable String foundAt,
+      String foundBy,
+      long rows,
+      @Nullable String verifiedAgainAt,
+      String node) {}
 
   /** Nobody has counted a backup's rows, so none is ever called clean. */
   record Backup(
@@ -61,30 +88,19 @@ record StoreEvidence(
       @Nullable String takenAt,
       @Nullable String expiresAt,
       boolean predatesErasure,
-      @Nullable String scrubbedAt) {}
+      @Nullable String scrubbedAt,
+      String node) {}
 
   static StoreEvidence of(StoreStatus store, StoreProgress progress, Aftermath since) {
     Account account = since.getAccount();
     Leftovers left = account.getLeftovers();
-    boolean stands = account.getConfirmed() && !isLapsed(since);
-    boolean confirmed = stands && left.getRetainedCount() == 0;
-    boolean keptOnce = left.getRetentionEndedAtMs() != 0;
     StoreStatus.Decision retired = store.retired();
     Recheck recheck = since.getRecheck();
     return new StoreEvidence(
-        confirmed ? CONFIRMED : stands ? "retained" : UNCONFIRMED,
+        status(since),
         progress.getRowsRemoved(),
         progress.getCountExact() && since.getLapsesCount() == 0,
-        confirmed
-            ? new Verified(
-                Calls.time(keptOnce ? left.getRetentionEndedAtMs() : since.getFirstVerifiedAtMs()),
-                0,
-                METHOD,
-                since.getNode(),
-                keptOnce
-                    ? left.getRetentionEndedIncarnation()
-                    : since.getFirstVerifiedIncarnation())
-            : null,
+        verified(since),
         retired == null ? null : new Retired(Calls.time(retired.atMs()), retired.by()),
         Calls.time(since.getPurgedAtMs()),
         Calls.time(since.getCleanPatrol().getEndedAtMs()),
@@ -104,18 +120,60 @@ record StoreEvidence(
         InspectionEvidence.coverage(account),
         Calls.time(left.getRetentionEndedAtMs()),
         InspectionEvidence.otherSubjects(account),
-        InspectionEvidence.withdrawals(account));
+        InspectionEvidence.withdrawals(account),
+        Lists.transform(since.getCopiesList(), StoreEvidence::copy));
   }
 
-  static boolean isLapsed(Aftermath since) {
-    return since.getLapsesList().stream().anyMatch(lapse -> lapse.getVerifiedAgainAtMs() == 0);
+  private static String status(Aftermath since) {
+    if (!since.getAccount().getConfirmed() || isLapsed(since)) {
+      return UNCONFIRMED;
+    }
+    return since.getAccount().getLeftovers().getRetainedCount() == 0 ? CONFIRMED : "retained";
+  }
+
+  private static @Nullable Verified verified(Aftermath since) {
+    if (!status(since).equals(CONFIRMED)) {
+      return null;
+    }
+    Leftovers left = since.getAccount().getLeftovers();
+    boolean keptOnce = left.getRetentionEndedAtMs() != 0;
+    return new Verified(
+        Calls.time(keptOnce ? left.getRetentionEndedAtMs() : since.getFirstVerifiedAtMs()),
+        0,
+        METHOD,
+        since.getNode(),
+        keptOnce ? left.getRetentionEndedIncarnation() : since.getFirstVerifiedIncarnation());
+  }
+
+  private static Copy copy(Aftermath copy) {
+    String status = status(copy);
+    if (copy.getWrittenOffAtMs() != 0) {
+      status = "written_off";
+    } else if (copy.getExempt() && status.equals(UNCONFIRMED)) {
+      status = "joining";
+    }
+    return new Copy(
+        copy.getNode(),
+        copy.getShard(),
+        status,
+        copy.getRowsRemoved(),
+        verified(copy),
+        Calls.time(copy.getPurgedAtMs()),
+        Calls.time(copy.getCleanPatrol().getEndedAtMs()),
+        Calls.time(copy.getWrittenOffAtMs()));
+  }
+
+  private static boolean isLapsed(Aftermath since) {
+    return since.getLapsesList().stream()
+        .anyMatch(lapse -> lapse.getVerifiedAgainAtMs() == 0 && lapse.getWrittenOffAtMs() == 0);
   }
 
   private static Restore restore(RestoreRecord restore) {
     return new Restore(
         Calls.time(restore.getNoticedAtMs()),
         Calls.time(restore.getPassedAtMs()),
-        restore.getIncarnation());
+        restore.getIncarnation(),
+        restore.getNode());
   }
 
   private static Lapsed lapse(Lapse lapse) {
@@ -123,7 +181,8 @@ record StoreEvidence(
         Calls.time(lapse.getFoundAtMs()),
         lapse.getFinder().name().toLowerCase(Locale.ROOT),
         lapse.getRows(),
-        Calls.time(lapse.getVerifiedAgainAtMs()));
+        Calls.time(lapse.getVerifiedAgainAtMs()),
+        lapse.getNode());
   }
 
   private static Backup backup(HeldBackup backup) {
@@ -132,6 +191,7 @@ record StoreEvidence(
         Calls.time(backup.getTakenAtMs()),
         Calls.time(backup.getExpiresAtMs()),
         backup.getPredates(),
-        Calls.time(backup.getScrubbedAtMs()));
+        Calls.time(backup.getScrubbedAtMs()),
+        backup.getNode());
   }
 }

@@ -194,7 +194,8 @@ final class Completion {
         new ResponsibleCopies(copies, copies.shardOf(subject), position, nodes, records);
     return new Duty(
         responsible,
-        stands(store, responsible.shard(), position) && !retiredWithKeptRows(responsible));
+        stands(store, responsible.shard(), position)
+            && responsible.owners().stream().noneMatch(responsible::retiredWithKeptRows));
   }
 
   /**
@@ -222,16 +223,6 @@ final class Completion {
       stores.add(any);
     }
     return stores;
-  }
-
-  /** Such a store never counted zero, and nobody will see the rows go. */
-  private boolean retiredWithKeptRows(ResponsibleCopies responsible) {
-    return responsible.copies().store().hasRetired()
-        && records
-                .inspections()
-                .leftovers(responsible.decisive().number(), responsible.position())
-                .getRetainedCount()
-            > 0;
   }
 
   private static long verifiedAtMs(Duty duty, List<Lapse> lapses) {

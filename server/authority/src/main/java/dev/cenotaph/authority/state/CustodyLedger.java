@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -139,7 +140,13 @@ final class CustodyLedger {
         // The InspectionLedger applies these.
       }
       case BACKUPS -> next.setBackups(seen.getBackups());
-      case LOG_REACHED -> next.setLog(seen.getLogReached());
+      case LOG_REACHED -> {
+        if (seen.getLogReached().getOffset() - next.getLog().getOffset()
+            >= Limits.OFFSETS_SKIPPED_BY_LOSS) {
+          noteLoss(node, next);
+        }
+        next.setLog(seen.getLogReached());
+      }
       case STOPPED ->
           next.setCleanStop(seen.getStopped().toBuilder().setIncarnation(node.incarnation()));
       case PURGE_STATUS -> next.setPurgeStatus(seen.getPurgeStatus());
@@ -163,6 +170,13 @@ final class CustodyLedger {
           throw new IllegalStateException("An observation was written by a later release");
     }
     return node.keeping(next);
+  }
+
+  /** Only the first loss is kept, since any erasure that was open at a later one was open then. */
+  static void noteLoss(NodeState node, NodeCustody.Builder next) {
+    if (!next.hasConfirmedBeforeLoss()) {
+      next.setConfirmedBeforeLoss(node.progress().toMessage());
+    }
   }
 
   private void found(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {

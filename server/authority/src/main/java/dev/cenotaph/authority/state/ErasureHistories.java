@@ -45,6 +45,7 @@ final class ErasureHistories {
             .clearRestores()
             .clearCleanPatrol()
             .clearBackups()
+            .addAllWrittenOffDisks(writtenOff(responsible).toList())
             .addAllLapses(responsible.lapses())
             .setPurgedAtMs(responsible.purgedAtMs());
     out.getAccountBuilder().setConfirmed(duty.confirmed());
@@ -112,7 +113,7 @@ final class ErasureHistories {
     CustodyRecords custody = records.custody();
     NodeCustody kept = node.kept().record();
     WrittenOff off = member.copy().getWrittenOff();
-    boolean confirmed = responsible.everConfirmed(member) && !node.kept().withholds(position);
+    boolean confirmed = responsible.stands(member);
     Aftermath.Builder out =
         Aftermath.newBuilder()
             .setStore(member.store().getStore())
@@ -131,11 +132,11 @@ final class ErasureHistories {
     }
     Recheck recheck = custody.recheck(member.number(), position);
     if (recheck.hasResult()) {
-      out.setRecheck(recheck);
+      out.setRecheck(recheck.toBuilder().setNode(member.name()));
     }
     for (RestoreRecord restore : custody.restores(member.number())) {
       if (Positions.from(restore.getRewound()).contains(position)) {
-        out.addRestores(restore.toBuilder().clearRewound());
+        out.addRestores(restore.toBuilder().clearRewound().setNode(member.name()));
       }
     }
     if (confirmed && Positions.from(kept.getLastPass().getClean()).contains(position)) {

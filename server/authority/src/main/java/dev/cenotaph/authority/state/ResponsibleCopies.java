@@ -49,6 +49,19 @@ record ResponsibleCopies(
     return state(member).progress().contains(position);
   }
 
+  /** Whether the copy has counted zero, and has not taken that back. */
+  boolean stands(Member member) {
+    return everConfirmed(member)
+        && !state(member).kept().withholds(position)
+        && !retiredWithKeptRows(member);
+  }
+
+  /** Such a copy never counted zero, and nobody will see the rows go. */
+  boolean retiredWithKeptRows(Member member) {
+    return copies.store().hasRetired()
+        && records.inspections().leftovers(member.number(), position).getRetainedCount() > 0;
+  }
+
   /** Only for a copy that has {@link #everConfirmed}. */
   Verification verification(Member member) {
     return records.verification(member.number(), position);

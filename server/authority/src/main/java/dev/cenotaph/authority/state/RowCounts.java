@@ -2,7 +2,8 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.SweepTotals;
-import dev.cenotaph.authority.state.v1.WrittenOff;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.NodeCustody;
 
 /**
  * What one store's sweeps say of a subject's rows. The copies of a shard hold the same rows, so the
@@ -39,7 +40,8 @@ record RowCounts(ResponsibleCopies responsible) {
       SweepTotals totals = totals(member);
       if (totals.getRowsRemoved() > 0
           || totals.getRowsHeld() > 0
-          || mayHideRows(member)
+          || wasWrittenOffUnchecked(member)
+          || mayHaveLostRows(member)
           || Leftover.everHeldRows(
               responsible
                   .records()
@@ -51,16 +53,20 @@ record RowCounts(ResponsibleCopies responsible) {
     return responsible.firstAsked().noneMatch(responsible::everConfirmed) || (confirmed && exact());
   }
 
-  /**
-   * Whether the copy was written off before it had looked. If its node wiped the disk before the
-   * erasure, the shard had a primary then, which has every row that was confirmed.
-   */
-  private boolean mayHideRows(Member member) {
-    WrittenOff off = member.copy().getWrittenOff();
+  /** Even if the other copies have no row, such a disk may have had the only ones. */
+  private boolean wasWrittenOffUnchecked(Member member) {
     return member.writtenOff()
         && !responsible.everConfirmed(member)
-        && !responsible.state(member).disk().inherited().contains(responsible.position())
-        && (off.getWipedAtMs() == 0 || wasInService(member));
+        && !responsible.state(member).disk().inherited().contains(responsible.position());
+  }
+
+  /** Whether the subject's rows may have gone in an accepted loss, before any sweep could count. */
+  private boolean mayHaveLostRows(Member member) {
+    NodeState node = responsible.state(member);
+    NodeCustody kept = node.kept().record();
+    return kept.hasConfirmedBeforeLoss()
+        && !Positions.from(kept.getConfirmedBeforeLoss()).contains(responsible.position())
+        && !node.disk().inherited().contains(responsible.position());
   }
 
   /** Whether the copy was still in service when the erasure began, and so may have removed rows. */

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.webhooks;
 
 import dev.cenotaph.authority.api.RetainedView;
+import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.authority.state.HoldBook;
@@ -33,7 +34,8 @@ final class Outbox {
           "erasure_held", "erasure.held",
           "erasure_cancelled", "erasure.cancelled",
           "alert_raised", "alert.raised",
-          "alert_cleared", "alert.cleared");
+          "alert_cleared", "alert.cleared",
+          "disk_written_off", "disk.written_off");
 
   /**
    * The work of one round.
@@ -209,6 +211,7 @@ final class Outbox {
               .toList());
     }
     data.put("unconfirmed_stores", new TreeSet<>(erasure.getUnconfirmedStoresList()));
+    data.put("written_off_disks", WrittenOffView.of(erasure.getWrittenOffDisksList()));
     data.put("nothing_found", erasure.getNothingFound());
     long atMs =
         erasure.getStoresMap().values().stream()

@@ -3,6 +3,8 @@ package dev.cenotaph.cli.controls;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.cenotaph.cli.remote.InspectionText;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.intake.SafeCsv;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Option;
     })
 public final class ErasuresCommand extends ListCommand {
   private static final long DEFAULT_LIMIT = 100;
+  private static final String WRITTEN_OFF_NODES = "written_off_nodes";
   private static final List<String> CSV_COLUMNS =
       List.of(
           "subject",
@@ -35,7 +38,8 @@ public final class ErasuresCommand extends ListCommand {
           "due_at",
           "unconfirmed_stores",
           "nothing_found",
-          "reopened_at");
+          "reopened_at",
+          WRITTEN_OFF_NODES);
 
   @Option(
       names = "--state",
@@ -120,6 +124,7 @@ public final class ErasuresCommand extends ListCommand {
           "pending_stores",
           "unconfirmed_stores",
           "nothing_found",
+          WRITTEN_OFF_NODES,
           "hold_reasons");
     }
   }
@@ -134,9 +139,16 @@ public final class ErasuresCommand extends ListCommand {
     remarks().flush();
   }
 
-  private static List<String> cells(JsonNode item) {
+  @Override
+  JsonNode column(JsonNode item, String name) {
+    return name.equals(WRITTEN_OFF_NODES)
+        ? TextNode.valueOf(InspectionText.writtenOffNodes(item.path("written_off_disks")))
+        : item.path(name);
+  }
+
+  private List<String> cells(JsonNode item) {
     return CSV_COLUMNS.stream()
-        .map(column -> item.path(column.equals("erasure_id") ? "id" : column))
+        .map(name -> column(item, name.equals("erasure_id") ? "id" : name))
         .map(
             value ->
                 value.isArray()

@@ -2,6 +2,7 @@ package dev.cenotaph.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.InspectionText;
+import dev.cenotaph.proof.CertificateWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,6 +36,12 @@ final class ErasureText {
             erasure.path("subject").asText(),
             pending,
             erasure.path("retained")));
+    if (!pending.isEmpty()) {
+      lines.add(
+          "  Nodes yet to confirm: "
+              + String.join(", ", names(erasure.path("pending_nodes")))
+              + ".");
+    }
     cautions(erasure).forEach(caution -> lines.add("  " + caution));
     if (!pending.isEmpty() && erasure.hasNonNull("first_completed_at")) {
       lines.add("  It was first complete at " + erasure.get("first_completed_at").asText() + ".");
@@ -55,7 +62,8 @@ final class ErasureText {
   }
 
   /** The warnings that a complete erasure may not mean that the person's data is gone. */
-  static List<String> cautions(boolean nothingFound, List<String> unconfirmed, JsonNode retained) {
+  static List<String> cautions(
+      boolean nothingFound, List<String> unconfirmed, JsonNode retained, JsonNode writtenOff) {
     List<String> cautions = new ArrayList<>(InspectionText.retained(retained));
     if (nothingFound) {
       cautions.add("No store that was checked held a row of it. Check the id for a typo.");
@@ -63,6 +71,7 @@ final class ErasureText {
     if (!unconfirmed.isEmpty()) {
       cautions.add("NOT checked, because retired: " + String.join(", ", unconfirmed) + ".");
     }
+    writtenOff.forEach(disk -> cautions.add(CertificateWords.writtenOff(disk)));
     return cautions;
   }
 
@@ -71,7 +80,8 @@ final class ErasureText {
         cautions(
             erasure.path("nothing_found").asBoolean(),
             names(erasure.path("unconfirmed_stores")),
-            erasure.path("retained"));
+            erasure.path("retained"),
+            erasure.path("written_off_disks"));
     cautions.addAll(InspectionText.spellings(erasure));
     if (erasure.hasNonNull("reopened_at")) {
       cautions.add(

@@ -8,6 +8,7 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.InspectionText;
+import dev.cenotaph.proof.CertificateWords;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
@@ -89,7 +90,18 @@ public final class StatusCommand extends ClusterCommand {
                                 node.http(),
                                 Objects.requireNonNullElse(node.problem(), "serving")))
                 .collect(Collectors.joining("\n"))
-            + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores)));
+            + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
+            + writtenOff(stores));
+  }
+
+  private static String writtenOff(JsonNode stores) {
+    String disks =
+        stores
+            .valueStream()
+            .flatMap(store -> store.path("written_off_disks").valueStream())
+            .map(CertificateWords::writtenOff)
+            .collect(Collectors.joining("\n"));
+    return disks.isEmpty() ? "" : "\n\n" + disks;
   }
 
   /** A faulty store still serves its apps, but must not look well. */

@@ -32,7 +32,8 @@ record Verdict(
     List<Integer> lines,
     List<String> unconfirmedStores,
     boolean nothingFound,
-    JsonNode retained) {
+    JsonNode retained,
+    JsonNode writtenOffDisks) {
   private static final JsonNode NONE = Json.MAPPER.createArrayNode();
 
   static final List<String> COLUMNS =
@@ -45,7 +46,8 @@ record Verdict(
           "pending_stores",
           "unconfirmed_stores",
           "nothing_found",
-          "rows_kept");
+          "rows_kept",
+          "written_off_nodes");
 
   /** {@code erasure} is the list's item, and null if the answer names no erasure. */
   static Verdict of(
@@ -53,7 +55,7 @@ record Verdict(
     if (answer.getHeldRequest() != 0) {
       String id = HoldBook.requestId(answer.getHeldRequest());
       return new Verdict(
-          id, subject, null, "held", List.of(), "held", lines, List.of(), false, NONE);
+          id, subject, null, "held", List.of(), "held", lines, List.of(), false, NONE, NONE);
     }
     if (answer.getErasureId() == 0) {
       return new Verdict(
@@ -66,6 +68,7 @@ record Verdict(
           lines,
           List.of(),
           false,
+          NONE,
           NONE);
     }
     List<String> pending = ErasureText.names(requireNonNull(erasure).path("pending_stores"));
@@ -79,7 +82,8 @@ record Verdict(
         lines,
         ErasureText.names(erasure.path("unconfirmed_stores")),
         erasure.path("nothing_found").asBoolean(),
-        erasure.path("retained"));
+        erasure.path("retained"),
+        erasure.path("written_off_disks"));
   }
 
   boolean waitsOnlyForKeptRows() {
@@ -98,7 +102,7 @@ record Verdict(
       return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
           .formatted(where, id, subject);
     }
-    return ErasureText.cautions(nothingFound, unconfirmedStores, retained).stream()
+    return ErasureText.cautions(nothingFound, unconfirmedStores, retained, writtenOffDisks).stream()
         .map(caution -> " " + caution)
         .collect(
             joining("", where + ErasureText.headline(id, subject, pendingStores, retained), ""));
@@ -119,7 +123,8 @@ record Verdict(
               pending,
               String.join(" ", unconfirmedStores),
               Boolean.toString(nothingFound),
-              Long.toString(InspectionText.rowsKept(retained))));
+              Long.toString(InspectionText.rowsKept(retained)),
+              InspectionText.writtenOffNodes(writtenOffDisks)));
     }
   }
 }

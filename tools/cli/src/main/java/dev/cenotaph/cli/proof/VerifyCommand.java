@@ -97,6 +97,7 @@ public final class VerifyCommand implements Callable<Integer> {
     lines.add("Valid certificate, issued at " + document.path("issued_at").asText() + ".");
     lines.add(words.summary());
     lines.addAll(words.cautions());
+    lines.addAll(words.copies());
     lines.addAll(words.coverage());
     lines.addAll(words.since());
     lines.addAll(words.backups());

@@ -34,6 +34,12 @@ public final class InspectionText {
     return retained.valueStream().mapToLong(kept -> kept.path("rows").asLong()).sum();
   }
 
+  /** The nodes of an erasure's {@code written_off_disks}, each once and with spaces between. */
+  public static String writtenOffNodes(JsonNode disks) {
+    return String.join(
+        " ", disks.valueStream().map(disk -> text(disk, "node")).distinct().toList());
+  }
+
   /** A line for each other spelling that holds an erasure up, with both ways out. */
   public static List<String> spellings(JsonNode erasure) {
     List<String> lines = new ArrayList<>();

@@ -1,0 +1,54 @@
+package dev.cenotaph.authority.api;
+
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.WriteOff;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.config.Role;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an operator's word that a store node's disk is gone for good. */
+record WriteOffRoute(Controls controls) {
+  record Request(@Nullable String reason) {}
+
+  /** Every disk of the node that has been written off, now or earlier. */
+  record Answer(String node, List<WrittenOffView> writtenOffDisks) {}
+
+  void addTo(Routes routes) {
+    routes.post("/v1/nodes/{node}/write-off", this::writeOff, Role.OPERATOR);
+  }
+
+  private void writeOff(Context context) throws IOException {
+    String node = context.pathParam("node");
+    String reason = Fields.reason(Bodies.read(context, Request.class).reason);
+    if (!Calls.await(controls.read(view -> holdsCopies(view, node)))) {
+      throw new Problem(404, "No store node has this name");
+    }
+    Control.Builder order =
+        Control.newBuilder().setWriteOff(WriteOff.newBuilder().setNode(node).setReason(reason));
+    Calls.await(controls.change(order, Routes.caller(context).name()));
+    Bodies.write(context, new Answer(node, Calls.await(controls.read(view -> disks(view, node)))));
+  }
+
+  private static boolean holdsCopies(View view, String node) {
+    return view.stores().stream()
+        .flatMap(store -> store.nodes().stream())
+        .anyMatch(copy -> copy.name().equals(node));
+  }
+
+  private static List<WrittenOffView> disks(View view, String node) {
+    return WrittenOffView.of(
+        view.stores().stream()
+            .map(StoreStatus::writtenOff)
+            .flatMap(List::stream)
+            .filter(disk -> disk.getNode().equals(node))
+            .toList());
+  }
+}

@@ -1,0 +1,39 @@
+package dev.cenotaph.authority.api;
+
+import dev.cenotaph.protocol.v1.WrittenOffDisk;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk that is no longer waited for, as the HTTP API and certificates show it.
+ *
+ * @param diskId null if the node never gave one
+ * @param by the operator's token, or the node itself if it started on another disk
+ * @param wipedAt when the node said that it had wiped the disk
+ */
+public record WrittenOffView(
+    String store,
+    String node,
+    int shard,
+    @Nullable String diskId,
+    @Nullable String at,
+    String by,
+    String reason,
+    @Nullable String wipedAt) {
+  public static List<WrittenOffView> of(List<WrittenOffDisk> disks) {
+    return disks.stream().map(WrittenOffView::of).toList();
+  }
+
+  private static WrittenOffView of(WrittenOffDisk disk) {
+    return new WrittenOffView(
+        disk.getStore(),
+        disk.getNode(),
+        disk.getShard(),
+        disk.getDiskId() == 0 ? null : HexFormat.of().toHexDigits(disk.getDiskId()),
+        Calls.time(disk.getAtMs()),
+        disk.getBy(),
+        disk.getReason(),
+        Calls.time(disk.getWipedAtMs()));
+  }
+}

@@ -1,0 +1,17 @@
+import { moment } from "./format.js";
+
+/** What is known of a disk that erasures no longer wait for. */
+export function writtenOffWords({ node, shard, by, at, reason, wiped_at }) {
+  return [
+    `The disk of ${node} with shard ${shard} was written off by ${by} at `,
+    moment(at),
+    ` (${reason}). `,
+    wiped_at
+      ? ["The node reported at ", moment(wiped_at), " that it had wiped it."]
+      : "It is not checked, and may still hold data.",
+  ];
+}
+
+export const writtenOffNodes = ({ written_off_disks }) => [
+  ...new Set(written_off_disks.map((disk) => disk.node)),
+];
