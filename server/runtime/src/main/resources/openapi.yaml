@@ -1486,6 +1486,7 @@ components:
         retired_at: {type: [string, "null"], format: date-time}
         patrol: {$ref: "#/components/schemas/Patrol"}
         nodes: {type: array, items: {$ref: "#/components/schemas/StoreNode"}}
+        written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
     StoreJoin:
       type: object
       required: [spec, nodes, grants]
@@ -1536,7 +1537,6 @@ components:
       type: string
       description: A node is degraded if some of its copies serve and the rest are down.
       enum: [serving, starting, quarantined, diverged, superseded, unregistered, misconfigured, degraded, down, written_off]
-        written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
     StoreNode:
       description: One node's copy of one shard
       type: object
