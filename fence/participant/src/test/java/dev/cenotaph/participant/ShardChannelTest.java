@@ -94,6 +94,30 @@ class ShardChannelTest extends Scenario {
     assertThat(node.condition()).isEqualTo(Condition.STARTING);
   }
 
+  @Test
+  void aRestartedCopyTellsARecoveryTheLastIdsOfEveryCopy() {
+    List<ShardState> states =
+        List.of(replicated(2, 0, 1, 2), replicated(3, 0, 1), replicated(4, 1, 0));
+    for (ShardState state : states) {
+      authority.shard = state;
+      authority.announceShard();
+      pass(5);
+    }
+
+    restartUnopened();
+
+    assertThat(node.fenceCopy(0, 0).getKnown().getStatesList())
+        .containsExactly(states.get(2), states.get(0));
+  }
+
+  private static ShardState replicated(long version, int... inSync) {
+    ShardState.Builder state = state(version).toBuilder();
+    List.of(0, 1, 2).forEach(number -> state.addCopiesBuilder().setNode("ledger-" + number));
+    Arrays.stream(inSync)
+        .forEach(number -> state.addInSyncBuilder().setNode("ledger-" + number).setLogId(7));
+    return state.build();
+  }
+
   private void listen() {
     node.shard().listen(state -> heard.add(state.getVersion()));
     pass(1);

@@ -6,35 +6,40 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.cenotaph.authority.replication.LogPosition;
-import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.ShardState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the authority on one stopped node, from the surviving disks, a backup if there is one,
- * and the stores' copies of the fence log. The steps are {@link #prepare}, {@link #commit}, the
- * node's start, and {@link #admit}. Only the commit changes anything; to be cut short at any point
- * is safe, and so is beginning again.
+ * and the stores' copies of the fence log and the shard map. The steps are {@link #prepare}, {@link
+ * #commit}, the node's start, and {@link #admit}. Only the commit changes anything; to be cut short
+ * at any point is safe, and so is beginning again.
  */
 public final class AuthorityRecovery implements Closeable {
   /**
@@ -88,7 +93,14 @@ public final class AuthorityRecovery implements Closeable {
     }
     List<Chain> copies = ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores()));
     SurvivingTokens survivingTokens = new SurvivingTokens(config, images.all(), survey.stores());
-    Map<String, Integer> stores = storesInService(images.all(), survivingTokens);
+    List<ShardState> shards = knownShards(images.all(), survey.stores());
+    List<Register> stores =
+        new SurvivingLayout(
+                config.cluster().stores(),
+                images.all().stream().flatMap(image -> image.view().stores().stream()).toList(),
+                shards,
+                survivingTokens.newcomers())
+            .stores();
     checkNames(stores, copies);
     List<Image> candidates = images.all().stream().filter(this::followed).toList();
     Image state =
@@ -96,13 +108,18 @@ public final class AuthorityRecovery implements Closeable {
             candidates,
             comparingLong(Image::length).thenComparingLong(image -> image.view().revision()));
     Image audit = Collections.max(candidates, comparingLong(Image::auditIndex));
-    long highest = images.all().stream().mapToLong(Image::highestNumber).max().orElseThrow();
+    long highest =
+        LongStream.concat(
+                images.all().stream().mapToLong(Image::highestNumber),
+                shards.stream().mapToLong(ShardState::getVersion))
+            .max()
+            .orElseThrow();
     long number = Math.max(highest, System.currentTimeMillis() * NUMBERS_PER_MS) + LEAP;
 
     long kept = state.length();
     registerForgotten(state, stores);
     Chain longest = mergeFences(state, copies);
-    beginEra(state, survey, Recover.newBuilder().setRevision(number));
+    beginEra(state, survey, Recover.newBuilder().setRevision(number).addAllKnownShards(shards));
     survivingTokens.revokeAgain(state, order.by);
     Report report =
         new Report(
@@ -145,40 +162,29 @@ public final class AuthorityRecovery implements Closeable {
     return !order.overruled.contains(copy.name());
   }
 
-  /**
-   * The shards of each store that is configured, or that any survivor knows of and none knows to be
-   * retired. One that joined after a backup may be known only by its nodes' tokens.
-   */
-  private Map<String, Integer> storesInService(
-      List<Image> images, SurvivingTokens survivingTokens) {
-    Map<String, Integer> shards = new LinkedHashMap<>();
-    survivingTokens
-        .newcomers()
-        .forEach(node -> shards.merge(node.substring(0, node.lastIndexOf('-')), 1, Integer::sum));
-    List<StoreStatus> registered =
-        images.stream().flatMap(image -> image.view().stores().stream()).toList();
-    registered.forEach(store -> shards.put(store.name(), store.shards()));
-    registered.stream().filter(s -> s.retired() != null).forEach(s -> shards.remove(s.name()));
-    config.cluster().stores().forEach(store -> shards.put(store.name(), store.shards()));
-    return shards;
+  private static List<ShardState> knownShards(List<Image> images, List<StoreCopy> stores) {
+    Stream<ShardState> onDisks =
+        images.stream()
+            .flatMap(image -> image.view().shards().stores().values().stream())
+            .flatMap(store -> store.getStatesList().stream());
+    return Stream.concat(onDisks, stores.stream().flatMap(StoreCopy::known)).distinct().toList();
   }
 
   /** Nodes that are missing from the configuration may hold fences too. */
-  private void checkNames(Map<String, Integer> stores, List<Chain> copies) {
+  private void checkNames(List<Register> stores, List<Chain> copies) {
     Set<String> known = new HashSet<>();
     config.cluster().nodes().stream().map(NodeSpec::name).forEach(known::add);
     List<String> problems = new ArrayList<>();
-    stores.forEach(
-        (store, shards) -> {
-          for (int shard = 0; shard < shards; shard++) {
-            String node = store + "-" + shard;
-            if (known.add(node) && !order.lost.contains(node)) {
-              problems.add(node + " is registered but not configured; add it, or use --lost");
-            }
-          }
-        });
+    for (Register store : stores) {
+      for (Place place : store.getPlacesList()) {
+        String node = store.getStore() + "-" + place.getNode();
+        if (known.add(node) && !order.lost.contains(node)) {
+          problems.add(node + " is registered but not configured; add it, or use --lost");
+        }
+      }
+    }
     order.lost.forEach(name -> checkArgument(known.contains(name), "No node is named %s", name));
-    Set<String> read = Maps.uniqueIndex(copies, Chain::name).keySet();
+    Set<String> read = new LinkedHashSet<>(Lists.transform(copies, Chain::name));
     order.overruled.forEach(
         name -> checkArgument(read.contains(name), "Only %s can be overruled, not %s", read, name));
     RecoveryRefusedException.throwIfAny(problems);
@@ -195,18 +201,19 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /**
-   * Registers the stores that the state has forgotten. This comes before any fence is added,
-   * because an erasure that precedes every store would be complete at once.
+   * Registers the stores and copies that the state has forgotten. This comes before any fence is
+   * added, because an erasure that precedes every store would be complete at once.
    */
-  private void registerForgotten(Image state, Map<String, Integer> stores) {
-    Map<String, Integer> shards = new LinkedHashMap<>(stores);
-    state.view().stores().forEach(store -> shards.remove(store.name()));
-    shards.forEach(
-        (store, count) ->
-            state.apply(
-                Change.newBuilder()
-                    .setBy(order.by)
-                    .setRegister(Register.newBuilder().setStore(store).setShards(count))));
+  private void registerForgotten(Image state, List<Register> stores) {
+    View before = state.view();
+    for (Register store : stores) {
+      Change.Builder change = Change.newBuilder().setBy(order.by);
+      if (!before.shards().states(store.getStore()).isEmpty()) {
+        state.apply(change.setAddCopies(store));
+      } else if (!before.isRetired(store.getStore())) {
+        state.apply(change.setRegister(store));
+      }
+    }
   }
 
   private void beginEra(Image state, RecoveryPeers.Survey survey, Recover.Builder recover) {

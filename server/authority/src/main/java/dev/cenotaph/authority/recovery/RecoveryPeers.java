@@ -1,6 +1,6 @@
 package dev.cenotaph.authority.recovery;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.recovery.wire.AdmitRequest;
 import dev.cenotaph.authority.recovery.wire.Chunk;
@@ -46,8 +46,8 @@ final class RecoveryPeers implements Closeable {
       return members.equals(other.members) && statuses().equals(other.statuses());
     }
 
-    private Map<String, ?> statuses() {
-      return Maps.transformValues(Maps.uniqueIndex(stores, StoreCopy::name), StoreCopy::status);
+    private List<?> statuses() {
+      return Lists.transform(stores, StoreCopy::status);
     }
   }
 
@@ -85,7 +85,7 @@ final class RecoveryPeers implements Closeable {
       }
       try {
         if (node.store() != null) {
-          survey.stores.add(StoreCopy.ask(name, channel(name)));
+          survey.stores.addAll(StoreCopy.ask(name, channel(name)));
         } else {
           SurveyReply member = stub(name).survey(SurveyRequest.getDefaultInstance());
           survey.members.put(name, member.getBootId());

@@ -1,19 +1,43 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.FenceCopyGrpc;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.FenceCopyRequest;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.ShardState;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A store node's copy of the fence log, read from the running node. */
+/** The fence log of one of a store node's copies, read from the running node and named after it. */
 record StoreCopy(String name, Channel channel, FenceCopyReply status) implements Chain {
-  /** Throws {@link StatusRuntimeException} if the node does not answer. */
-  static StoreCopy ask(String name, Channel channel) {
-    return new StoreCopy(name, channel, call(channel, 0, 0));
+  /** One for each of the node's copies. Throws {@link StatusRuntimeException} if it is silent. */
+  static List<StoreCopy> ask(String name, Channel channel) {
+    FenceCopyReply first = call(channel, FenceCopyRequest.newBuilder());
+    Stream<FenceCopyReply> others =
+        first.getShardsList().stream()
+            .skip(1)
+            .map(shard -> call(channel, FenceCopyRequest.newBuilder().setShard(shard)));
+    return Stream.concat(Stream.of(first), others)
+        .map(status -> new StoreCopy(name, channel, status))
+        .toList();
+  }
+
+  private CopyId id() {
+    return CopyId.of(status.getFrom());
+  }
+
+  /** A node is trusted only with its own shard's states. */
+  Stream<ShardState> known() {
+    return status.getKnown().getStatesList().stream()
+        .filter(state -> state.getShard() == id().shard() && state.getCopiesCount() > 0)
+        .filter(
+            state ->
+                state.getCopiesList().stream()
+                    .allMatch(place -> CopyId.of(place.getNode()).store().equals(id().store())));
   }
 
   @Override
@@ -33,7 +57,8 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
 
   private FenceCopyReply read(long after, int limit) {
     try {
-      FenceCopyReply reply = call(channel, after, limit);
+      FenceCopyRequest.Builder request = FenceCopyRequest.newBuilder().setShard(id().shard());
+      FenceCopyReply reply = call(channel, request.setAfter(after).setMaxFences(limit));
       if (reply.getHead().getPosition() < length()) {
         throw new RecoveryRefusedException(name + " lost fences while it was read");
       }
@@ -43,9 +68,9 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
     }
   }
 
-  private static FenceCopyReply call(Channel channel, long after, int limit) {
+  private static FenceCopyReply call(Channel channel, FenceCopyRequest.Builder request) {
     return FenceCopyGrpc.newBlockingStub(channel)
         .withDeadlineAfter(RecoveryPeers.PATIENCE)
-        .read(FenceCopyRequest.newBuilder().setAfter(after).setMaxFences(limit).build());
+        .read(request.build());
   }
 }

@@ -78,7 +78,15 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
 
   @Override
   public void watch(WatchRequest request, StreamObserver<ShardMapUpdate> replies) {
-    Grant caller = Callers.require(Role.values());
+    watch(
+        Callers.require(Role.values()),
+        request,
+        (ServerCallStreamObserver<ShardMapUpdate>) replies);
+  }
+
+  /** For a caller whose token has been checked. */
+  public void watch(
+      Grant caller, WatchRequest request, ServerCallStreamObserver<ShardMapUpdate> replies) {
     checkArgument(
         request.getStoresCount() <= MAX_NAMED_STORES
             && request.getStoresList().stream().allMatch(StoreSpec::isName),
@@ -90,8 +98,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     Set<String> asked = Set.copyOf(request.getStoresList());
     Watcher watcher =
         new Watcher(
-            (ServerCallStreamObserver<ShardMapUpdate>) replies,
-            store -> caller.mayUse(store) && (asked.isEmpty() || asked.contains(store)));
+            replies, store -> caller.mayUse(store) && (asked.isEmpty() || asked.contains(store)));
     watcher.stream.setOnCancelHandler(() -> watchers.remove(watcher));
     watchers.add(watcher);
     loop.execute(() -> send(watcher, false));

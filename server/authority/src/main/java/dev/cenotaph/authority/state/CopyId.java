@@ -35,6 +35,10 @@ public record CopyId(String node, int shard) {
     return named ? new CopyId(node, shard) : of(node);
   }
 
+  public String store() {
+    return Registry.storeOf(node);
+  }
+
   /** Whether the shard's number is the node's, as it is for every copy that 0.1.0 knew. */
   public boolean isImplied() {
     return of(node).shard == shard;

@@ -21,7 +21,7 @@ public record ShardBook(ImmutableSortedMap<String, SavedShards> stores) {
 
   /** The state of a copy's shard, with version 0 if there is no such shard. */
   public ShardState state(CopyId copy) {
-    return state(Registry.storeOf(copy.node()), copy.shard());
+    return state(copy.store(), copy.shard());
   }
 
   public ShardState state(String store, int shard) {

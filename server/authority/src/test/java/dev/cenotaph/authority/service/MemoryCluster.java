@@ -63,9 +63,11 @@ final class MemoryCluster implements AutoCloseable {
               .filter(other -> other != this)
               .<Peer>map(other -> other)
               .toList();
-      node =
-          new AuthorityNode(
-              map, new Replica(this, machine), peers, new AuthorityNode.Loops(loop, loop));
+      node = new AuthorityNode(map, replica(), peers, new AuthorityNode.Loops(loop, loop));
+    }
+
+    Replica replica() {
+      return new Replica(this, machine);
     }
 
     void holdBack() {

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,21 @@ class ProposerTest {
     loop.pass(Duration.ofSeconds(2));
 
     assertThat(started).isCompletedWithValueMatching(Outcome::hasStarted);
+  }
+
+  @Test
+  void aChangeOfAShardIsSentAtOnceWhateverIsInFlight() {
+    Proposer node = nodes.get(0);
+    Stream.generate(() -> node.propose(THOUSAND_ERASURES)).limit(100).forEach(call -> {});
+    loop.pass(Duration.ZERO);
+    Change change =
+        Change.newBuilder().setChangeShard(ShardChangeRequest.getDefaultInstance()).build();
+
+    CompletableFuture<Outcome> changed = node.propose(change);
+    // The leader needs 50 ms for each of the two commands that it already has.
+    loop.pass(Duration.ofMillis(100));
+
+    assertThat(changed).isCompleted();
   }
 
   @Test

@@ -1,0 +1,96 @@
+package dev.cenotaph.authority.recovery;
+
+import static java.util.Comparator.comparingInt;
+
+import dev.cenotaph.authority.state.CopyId;
+import dev.cenotaph.authority.state.Placement;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.Place;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.ShardState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Which stores are in service and where their copies are, by all that survives. Copies are only
+ * ever added, so for each shard the source that knows the most is right. Taking a replicated shard
+ * for a sole copy would let a copy that is behind serve.
+ *
+ * @param registered the registries of all the surviving disks and the backup
+ * @param known the states that those and the store nodes hold
+ * @param newcomers the nodes that brought a token to the running cluster
+ */
+record SurvivingLayout(
+    List<StoreSpec> configured,
+    List<StoreStatus> registered,
+    List<ShardState> known,
+    List<String> newcomers) {
+  /** Each store that is configured, or that any survivor knows of and none knows to be retired. */
+  List<Register> stores() {
+    Map<String, Integer> shards = new LinkedHashMap<>();
+    // One that joined after a backup may be known only by its nodes' tokens.
+    newcomers.forEach(node -> shards.merge(CopyId.of(node).store(), 1, Integer::sum));
+    registered.forEach(store -> shards.put(store.name(), store.shards()));
+    registered.stream().filter(s -> s.retired() != null).forEach(s -> shards.remove(s.name()));
+    configured.forEach(store -> shards.put(store.name(), store.shards()));
+    List<Register> stores = new ArrayList<>();
+    shards.forEach((store, count) -> stores.add(layout(store, count)));
+    return stores;
+  }
+
+  private Register layout(String store, int shards) {
+    List<List<Place>> sources = new ArrayList<>();
+    registered.stream()
+        .filter(status -> status.name().equals(store))
+        .map(status -> status.nodes().stream().map(n -> place(n.name(), n.shard())).toList())
+        .forEach(sources::add);
+    known.stream()
+        .filter(state -> CopyId.of(state.getCopies(0).getNode()).store().equals(store))
+        .map(s -> s.getCopiesList().stream().map(c -> place(c.getNode(), s.getShard())).toList())
+        .forEach(sources::add);
+    Stream.concat(
+            configured.stream().filter(spec -> spec.name().equals(store)),
+            Stream.of(byTokens(store, shards)))
+        .forEach(spec -> sources.add(Placement.of(spec).getPlacesList()));
+    Register.Builder layout = Register.newBuilder().setStore(store).setShards(shards);
+    for (int shard = 0; shard < shards; shard++) {
+      layout.addAllPlaces(fullest(sources, shard));
+    }
+    return layout.build();
+  }
+
+  /** Only a replicated store has more nodes than shards. The kind has no bearing on the places. */
+  private StoreSpec byTokens(String store, int shards) {
+    StoreSpec spec = new StoreSpec(store, StoreKind.KEY_VALUE, shards, null);
+    int nodes =
+        newcomers.stream()
+            .map(CopyId::of)
+            .filter(node -> node.store().equals(store))
+            .mapToInt(node -> node.shard() + 1)
+            .filter(count -> count <= shards * StoreSpec.REPLICATED)
+            .max()
+            .orElse(0);
+    return nodes > shards && nodes >= StoreSpec.REPLICATED
+        ? spec.withCopies(StoreSpec.REPLICATED, nodes)
+        : spec;
+  }
+
+  /** The earliest source wins a tie. */
+  private static List<Place> fullest(List<List<Place>> sources, int shard) {
+    return Collections.max(
+        sources.stream()
+            .map(places -> places.stream().filter(place -> place.getShard() == shard).toList())
+            .toList(),
+        comparingInt(List::size));
+  }
+
+  private static Place place(String node, int shard) {
+    return Place.newBuilder().setShard(shard).setNode(CopyId.of(node).shard()).build();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.cenotaph.authority.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup from before any copy of the bank had started. */
+class ShardRecoveryTest {
+  private static final long LEAP = 1L << 40;
+
+  @TempDir Path dir;
+  private FenceMachine machine;
+
+  @BeforeEach
+  void register() throws IOException {
+    machine = new FenceMachine(dir.resolve("work"), "test");
+    machine.reset();
+    for (StoreSpec store : List.of(spec("bank").withCopies(3, 0), spec("notes"))) {
+      apply(Change.newBuilder().setRegister(Placement.of(store)));
+    }
+  }
+
+  @AfterEach
+  void close() {
+    machine.close();
+  }
+
+  @Test
+  void everyCopyIsListedAndAnyTwoMayHaveCommitted() {
+    recover(
+        LEAP,
+        known(5, process("bank-0", 1), process("bank-1", 1)),
+        known(9, process("bank-1", 2), process("bank-2", 2)),
+        known(99, process("other-0", 3)));
+
+    ShardState state = book().state("bank", 0);
+    assertThat(state.getInSyncList())
+        .containsExactly(process("bank-1", 2), process("bank-2", 2), process("bank-0", 1));
+    assertThat(state.getAnyPair()).isTrue();
+    assertThat(state.getVersion()).isGreaterThanOrEqualTo(LEAP);
+    assertThat(state.getEpoch()).isGreaterThanOrEqualTo(LEAP);
+    assertThat(state.getPrimary()).isEmpty();
+    assertThat(state.hasClaimant()).isFalse();
+  }
+
+  @Test
+  void aShardThatNobodyRemembersDoesNotLookNew() {
+    recover(LEAP);
+
+    assertThat(book().state("bank", 0).getInSyncList())
+        .containsExactly(process("bank-0", 0), process("bank-1", 0), process("bank-2", 0));
+  }
+
+  @Test
+  void aSecondRecoveryFindsIdsThatTheFirstLacked() {
+    recover(LEAP);
+    recover(2 * LEAP, known(5, process("bank-0", 1)));
+
+    assertThat(book().state("bank", 0).getInSyncList()).contains(process("bank-0", 1));
+  }
+
+  @Test
+  void aSoleCopyCarriesOn() {
+    ShardState before = book().state("notes", 0);
+
+    recover(LEAP);
+
+    assertThat(book().state("notes", 0)).isEqualTo(before.toBuilder().setVersion(LEAP + 1).build());
+  }
+
+  @Test
+  void aSnapshotKeepsTheMap() throws IOException {
+    recover(LEAP, known(5, process("bank-0", 1)));
+    ShardBook before = book();
+
+    Path snapshot = Files.createDirectory(dir.resolve("snapshot"));
+    machine.snapshot(snapshot);
+    machine.restore(snapshot);
+
+    assertThat(book()).isEqualTo(before);
+  }
+
+  private void recover(long number, ShardState... known) {
+    Recover.Builder recover = Recover.newBuilder().setRevision(number);
+    apply(Change.newBuilder().setRecover(recover.addAllKnownShards(List.of(known))));
+  }
+
+  private void apply(Change.Builder change) {
+    Command command = Command.newBuilder().setFormat(FenceState.FORMAT).addChanges(change).build();
+    machine.apply(0, command.toByteString());
+  }
+
+  private ShardBook book() {
+    return machine.read(View::shards).orElseThrow();
+  }
+
+  private static ShardState known(long version, CopyProcess... inSync) {
+    return ShardState.newBuilder().setVersion(version).addAllInSync(List.of(inSync)).build();
+  }
+
+  private static CopyProcess process(String node, long id) {
+    return CopyProcess.newBuilder().setNode(node).setBootId(id).setLogId(id).build();
+  }
+
+  private static StoreSpec spec(String name) {
+    return new StoreSpec(name, StoreKind.KEY_VALUE, 1, null);
+  }
+}
