@@ -1,5 +1,7 @@
 package dev.cenotaph.protocol.config;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caPem the certificate that signed the nodes' own, or null for a cluster on loopback
  */
+@JsonSerialize(converter = ClusterJson.Writer.class)
+@JsonDeserialize(converter = ClusterJson.Reader.class)
 public record ClusterFile(
     int format,
     String clusterId,
