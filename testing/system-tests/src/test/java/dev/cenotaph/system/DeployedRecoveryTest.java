@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,7 +32,7 @@ class DeployedRecoveryTest {
         hosts.install(host);
       }
       for (int host = 0; host < 3; host++) {
-        LocalCluster.of(hosts.layout(host)).awaitAllReady(Set::of);
+        LocalCluster.of(hosts.layout(host)).awaitAllReady();
       }
       Path office = hosts.office();
       hosts.run(0, office, "erase", "ann", "--yes", "--wait");

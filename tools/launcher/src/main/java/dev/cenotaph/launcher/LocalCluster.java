@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,13 +14,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,8 @@ public final class LocalCluster {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_GRACE = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(50);
+
+  private static final Duration ASK_WHO_RETIRED = Duration.ofSeconds(2);
 
   private final Layout layout;
   private final ImmutableMap<String, LocalNode> nodes;
@@ -84,28 +86,24 @@ public final class LocalCluster {
     return nodes.values().asList();
   }
 
-  /** {@link #up(Supplier)}, for a cluster in which no store is retired. */
-  public void up() throws IOException {
-    up(Set::of);
-  }
-
   /**
    * Starts every node that is not running, and then does {@link #awaitAllReady}. If a node stops,
    * or this JVM is told to end meanwhile, the nodes that it started are killed. A node that merely
    * does not serve in time is no reason to stop those that do.
    */
-  public void up(Supplier<Set<String>> retiredStores) throws IOException {
+  public Set<String> up() throws IOException {
     try (Startup startup = new Startup()) {
       for (LocalNode node : nodes()) {
         startup.start(node);
       }
       try {
-        awaitAllReady(retiredStores);
+        Set<String> retired = awaitAllReady();
+        startup.succeed();
+        return retired;
       } catch (NotReadyException late) {
         startup.succeed();
         throw late;
       }
-      startup.succeed();
     }
   }
 
@@ -122,17 +120,30 @@ public final class LocalCluster {
 
   /**
    * Returns when every node serves, but for those of retired stores, which never will and are
-   * stopped. It asks for {@code retiredStores} once the authority serves.
+   * stopped.
+   *
+   * @return those stores
    */
-  public void awaitAllReady(Supplier<Set<String>> retiredStores) throws IOException {
+  public Set<String> awaitAllReady() throws IOException {
     await(nodes(), node -> storeOf(node) != null || node.isReady());
-    Set<String> retired = new HashSet<>(retiredStores.get());
-    Map<Boolean, List<LocalNode>> byRetirement =
-        nodes().stream()
-            .collect(Collectors.partitioningBy(node -> retired.contains(storeOf(node))));
-    stop(Objects.requireNonNull(byRetirement.get(true)));
-    List<LocalNode> inService = Objects.requireNonNull(byRetirement.get(false));
-    await(inService, node -> node.isReady() || node.isDiverged());
+    Supplier<Set<String>> retiredStores =
+        Suppliers.memoizeWithExpiration(new RetiredStores(layout)::get, ASK_WHO_RETIRED);
+    Set<String> retired = new TreeSet<>();
+    List<LocalNode> inService = new ArrayList<>(nodes());
+    await(
+        inService,
+        node -> {
+          if (node.isReady() || node.isDiverged()) {
+            return true;
+          }
+          Set<String> known = new HashSet<>(retiredStores.get());
+          List<LocalNode> idle =
+              inService.stream().filter(n -> known.contains(storeOf(n))).toList();
+          idle.forEach(each -> retired.add(Objects.requireNonNull(storeOf(each))));
+          inService.removeAll(idle);
+          stop(idle);
+          return !inService.contains(node);
+        });
     for (LocalNode node : inService) {
       if (storeOf(node) != null && node.isDiverged()) {
         throw new NotReadyException(
@@ -140,6 +151,7 @@ public final class LocalCluster {
                 + " has seen changes that the authority lacks, so the authority's disks are old. Every node is still running; see \"cenotaph recover --help\"");
       }
     }
+    return retired;
   }
 
   private @Nullable String storeOf(LocalNode node) {

@@ -23,6 +23,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -147,6 +148,11 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
             update.addStores(now);
           }
         });
+    if (sent == null) {
+      replica.read(View::stores).orElse(List.of()).stream()
+          .filter(store -> store.retired() != null && watcher.wanted.test(store.name()))
+          .forEach(store -> update.addRetired(store.name()));
+    }
     if (sent == null || heartbeat || update.getStoresCount() > 0) {
       watcher.stream.onNext(update.build());
     }

@@ -3,19 +3,16 @@ package dev.cenotaph.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.cli.ClusterCommand;
-import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
-import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,7 +62,7 @@ public final class UpCommand extends ClusterCommand {
             : Layout.create(
                 dir, new Plan(topology, Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE)));
     LocalCluster cluster = LocalCluster.of(layout);
-    cluster.up(this::retiredStores);
+    mention(cluster.up());
     Result result =
         new Result(
             Layout.clusterFile(layout.dir()).toString(),
@@ -77,36 +74,9 @@ public final class UpCommand extends ClusterCommand {
             .formatted(result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
   }
 
-  /**
-   * A store that was retired in the console or the API is still in this folder's files. A host's
-   * bundle has no token to ask with, and loses the store at the next {@code init}.
-   */
-  private Set<String> retiredStores() {
-    if (tokenIfAny(clusterFile()).isEmpty()) {
-      return Set.of();
-    }
-    Set<String> retired = new TreeSet<>();
-    try {
-      httpApi()
-          .list(
-              "/v1/stores",
-              Long.MAX_VALUE,
-              store -> {
-                if (store.hasNonNull("retired_at")) {
-                  retired.add(store.path("name").asText());
-                }
-              });
-    } catch (Failure | IOException e) {
-      progress()
-          .println(
-              "Waiting for every store, since the authority did not say which are retired: "
-                  + e.getMessage());
-    }
-    clusterFile().stores().stream()
-        .map(StoreSpec::name)
-        .filter(retired::contains)
-        .forEach(store -> progress().println(store + " is retired, so its nodes stay stopped."));
-    return retired;
+  private void mention(Set<String> retiredStores) {
+    retiredStores.forEach(
+        store -> progress().println(store + " is retired, so its nodes stay stopped."));
   }
 
   private static String agents(Layout layout) {
@@ -128,7 +98,7 @@ public final class UpCommand extends ClusterCommand {
     LocalCluster host = localCluster();
     host.startAll();
     if (waitUntilReady) {
-      host.awaitAllReady(this::retiredStores);
+      mention(host.awaitAllReady());
     }
     for (LocalNode node : host.nodes().stream().filter(LocalNode::isRunning).toList()) {
       boolean serving = node.isReady();

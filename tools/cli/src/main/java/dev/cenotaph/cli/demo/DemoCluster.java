@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ final class DemoCluster {
     for (LocalNode node : cluster().nodes()) {
       start(node.name());
     }
-    cluster().awaitAllReady(Set::of);
+    cluster().awaitAllReady();
     return cluster().layout();
   }
 
