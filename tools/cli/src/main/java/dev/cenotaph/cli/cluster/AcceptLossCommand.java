@@ -44,6 +44,12 @@ public final class AcceptLossCommand extends NodeCommand {
       description = "Keep this node's copy, even if another goes further.")
   @Nullable String from;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      description = "Only the node's copy of this shard. By default, each copy that waits for it.")
+  @Nullable Integer shard;
+
   @Override
   protected void run() throws IOException {
     HttpApi api = httpApi();
@@ -54,12 +60,25 @@ public final class AcceptLossCommand extends NodeCommand {
               ? "Give up the writes that no surviving copy holds? This cannot be undone."
               : "Replace its rows with its primary's?");
     }
-    JsonNode repair = api.acceptLoss(node, new RepairOptions(from, without)).path("repair");
-    RepairReport report = Json.MAPPER.treeToValue(repair, RepairReport.class);
-    print(Map.of("node", node, "repair", repair), String.join("\n", describe(report)));
+    JsonNode answer = api.acceptLoss(node, shard, new RepairOptions(from, without));
+    if (answer.has("repair")) {
+      JsonNode repair = answer.get("repair");
+      print(Map.of("node", node, "repair", repair), String.join("\n", describe(repair)));
+      return;
+    }
+    List<String> lines = new ArrayList<>();
+    for (JsonNode copy : answer.path("repairs")) {
+      lines.add("Shard " + copy.path("shard").asInt() + ":");
+      (copy.hasNonNull("repair")
+              ? describe(copy.get("repair"))
+              : List.of("Unchanged. " + copy.path("refused").asText()))
+          .forEach(line -> lines.add("  " + line));
+    }
+    print(Map.of("node", node, "repairs", answer.path("repairs")), String.join("\n", lines));
   }
 
-  private List<String> describe(RepairReport report) {
+  private List<String> describe(JsonNode repair) throws IOException {
+    RepairReport report = Json.MAPPER.treeToValue(repair, RepairReport.class);
     List<String> lines = new ArrayList<>();
     RepairReport.Copy kept = report.kept();
     if (kept == null) {

@@ -191,9 +191,11 @@ public final class HttpApi {
     return json(send(storeNode(node), "POST", "/v1/scrub", NO_TIMEOUT));
   }
 
-  public JsonNode acceptLoss(String node, Object options) throws IOException {
+  public JsonNode acceptLoss(String node, @Nullable Integer shard, Object options)
+      throws IOException {
     byte[] body = Json.MAPPER.writeValueAsBytes(options);
-    return json(send(storeNode(node), "POST", "/v1/accept-loss", NO_TIMEOUT, body));
+    String path = "/v1/accept-loss" + (shard == null ? "" : "?shard=" + shard);
+    return json(send(storeNode(node), "POST", path, NO_TIMEOUT, body));
   }
 
   /** The node, or an {@link IllegalArgumentException} if it is no store's. */
