@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
@@ -49,6 +50,8 @@ public final class ShardCopy implements Store, Closeable {
   private final Scrubber scrubber;
   private final NodeRole role;
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
+  private List<Backup> scrubbedFor = List.of();
+  private boolean scrubbing;
 
   /** It closes the role and the context's upkeep thread. */
   ShardCopy(CopyContext context, NodeRole role, ThreadLoop upkeep) {
@@ -225,10 +228,31 @@ public final class ShardCopy implements Store, Closeable {
     try {
       context.backups().prune();
       role.maintain();
+      scrubIfDue();
       upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
     } catch (IOException | UncheckedIOException e) {
       LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
       upkeep.schedule(UPKEEP_RETRY, this::maintain);
+    }
+  }
+
+  /** One scrub that succeeds is enough, even if it found a backup clean and left it as it was. */
+  private void scrubIfDue() {
+    List<Backup> due = context.backups().dueForScrub();
+    if (!scrubbing && !scrubbedFor.containsAll(due) && role.incarnation().notServing() == null) {
+      scrubbing = true;
+      scrub()
+          .whenCompleteAsync(
+              (scrubbed, error) -> {
+                if (error == null) {
+                  scrubbedFor = due;
+                  scrubbing = false;
+                } else {
+                  LOG.error("Cannot scrub the backups that are set aside: {}", error.toString());
+                  upkeep.schedule(UPKEEP_RETRY, () -> scrubbing = false);
+                }
+              },
+              upkeep);
     }
   }
 

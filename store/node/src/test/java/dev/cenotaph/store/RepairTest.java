@@ -142,10 +142,37 @@ class RepairTest {
       Path manifest = backup.folder().resolve("backup.json");
       String takenAt = Long.toString(backup.entry().takenAtMs());
       Files.writeString(manifest, Files.readString(manifest).replace(takenAt, "1"));
+      Path mark = backup.folder().resolve("set-aside");
+      if (Files.exists(mark)) {
+        Files.writeString(mark, Files.readString(mark).replaceAll("[0-9]{13}", "1"));
+      }
     }
     Backups expired = primary.backups();
     expired.prune();
     assertThat(expired.all()).map(Backup::folder).containsExactly(stopped.newest().get().folder());
+  }
+
+  @Test
+  void anExpiredBackupThatIsSetAsideGetsAWholeRetentionWithoutItsErasedRows() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    near.close();
+    primary.put("bob", 0, 5);
+    BackupInfo old = primary.store().backup().get();
+    primary.close();
+    Path manifest = Path.of(old.path(), "backup.json");
+    Files.writeString(manifest, Files.readString(manifest).replace("" + old.takenAtMs(), "1"));
+    delete(primary.layout().writes());
+    delete(primary.layout().data());
+    primary.erased.add("bob");
+    near.start(NO_TRIMMING);
+
+    primary.repair(new RepairOptions("near-0", List.of("far-0")));
+    until(() -> primary.custody().backups().backups().get(0).scrubbedAtMs() > 0);
+
+    var kept = primary.custody().backups().backups().get(0);
+    assertThat(kept.takenAtMs()).isOne();
+    assertThat(kept.expiresAtMs()).isGreaterThanOrEqualTo(old.expiresAtMs());
+    assertThat(kept.purged().contains(1)).isTrue();
   }
 
   @Test

@@ -67,11 +67,11 @@ public record Backup(
   }
 
   public BackupInfo info() {
+    return info(entry.expiresAtMs());
+  }
+
+  BackupInfo info(long expiresAtMs) {
     return new BackupInfo(
-        folder.toString(),
-        marker.offset(),
-        entry.takenAtMs(),
-        entry.expiresAtMs(),
-        entry.scrubbedAtMs());
+        folder.toString(), marker.offset(), entry.takenAtMs(), expiresAtMs, entry.scrubbedAtMs());
   }
 }

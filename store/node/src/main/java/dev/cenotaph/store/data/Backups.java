@@ -9,18 +9,20 @@ import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.protocol.Formats;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.store.BackupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,16 +33,24 @@ import org.jspecify.annotations.Nullable;
  * durable. One thread takes and prunes them, and one replaces them; any may look and pin.
  *
  * <p>A backup that is set aside may hold the last copy of rows that an operator gave up. It stays
- * until it expires, and is listed and scrubbed, but it never counts among the newest.
+ * for a whole retention from then, and is listed and scrubbed, but never counts among the newest.
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
 
-  /** An empty file. It is apart from the manifest, which a scrub may be replacing meanwhile. */
+  /** It is apart from the manifest, which a scrub may be replacing meanwhile. */
   private static final String SET_ASIDE = "set-aside";
 
   /** One call of {@link #prune} is short, since checkpoints wait for the same thread. */
   private static final Duration PRUNING_TURN = Duration.ofSeconds(1);
+
+  record Aside(int format, long atMs) {
+    static final int FORMAT = 1;
+
+    Aside {
+      Formats.check(format, FORMAT);
+    }
+  }
 
   private final Path root;
   private final Duration retention;
@@ -54,7 +64,7 @@ public final class Backups implements BackupCatalog {
   /** Expired or replaced, and still on the disk. */
   private final List<Backup> leaving = new ArrayList<>();
 
-  private final Set<Path> foldersSetAside = new HashSet<>();
+  private final Map<Path, Long> setAsideAtMs = new HashMap<>();
   private final Multiset<Backup> pinned = HashMultiset.create();
   private long lastNumber;
 
@@ -90,9 +100,45 @@ public final class Backups implements BackupCatalog {
 
   private synchronized void add(Backup backup) {
     oldestFirst.add(backup);
-    if (Files.exists(backup.folder().resolve(SET_ASIDE))) {
-      foldersSetAside.add(backup.folder());
+    noteIfAside(backup.folder());
+  }
+
+  private synchronized void noteIfAside(Path folder) {
+    if (Files.exists(folder.resolve(SET_ASIDE))) {
+      setAsideAtMs.put(folder, Json.read(folder.resolve(SET_ASIDE), Aside.class).atMs());
     }
+  }
+
+  private synchronized long expiryOf(Backup backup) {
+    Long asideAtMs = setAsideAtMs.get(backup.folder());
+    return asideAtMs == null ? backup.entry().expiresAtMs() : asideAtMs + retention.toMillis();
+  }
+
+  private Entry entryOf(Backup backup) {
+    Entry own = backup.entry();
+    return new Entry(
+        own.id(), own.takenAtMs(), expiryOf(backup), own.swept(), own.purged(), own.scrubbedAtMs());
+  }
+
+  BackupInfo infoOf(Backup backup) {
+    return backup.info(expiryOf(backup));
+  }
+
+  /**
+   * The backups that are set aside and near the expiry that earlier certificates give for them.
+   * They may outlive it only without those subjects' rows.
+   */
+  public synchronized List<Backup> dueForScrub() {
+    long soonMs = System.currentTimeMillis() + retention.toMillis() / 2;
+    return oldestFirst.stream()
+        .filter(
+            backup -> {
+              Entry own = backup.entry();
+              long asideAtMs = setAsideAtMs.getOrDefault(backup.folder(), 0L);
+              return asideAtMs > Math.max(own.takenAtMs(), own.scrubbedAtMs())
+                  && own.expiresAtMs() <= soonMs;
+            })
+        .toList();
   }
 
   public synchronized List<Backup> all() {
@@ -101,7 +147,7 @@ public final class Backups implements BackupCatalog {
 
   /** Those that are not set aside, oldest first. */
   public synchronized List<Backup> restorable() {
-    return oldestFirst.stream().filter(each -> !foldersSetAside.contains(each.folder())).toList();
+    return oldestFirst.stream().filter(each -> !setAsideAtMs.containsKey(each.folder())).toList();
   }
 
   public Optional<Backup> newest() {
@@ -113,7 +159,7 @@ public final class Backups implements BackupCatalog {
   public synchronized List<Entry> backups() {
     Map<String, Entry> byId = new TreeMap<>();
     Stream.concat(leaving.stream(), oldestFirst.stream())
-        .map(Backup::entry)
+        .map(this::entryOf)
         .forEach(entry -> byId.putIfAbsent(entry.id(), entry));
     return List.copyOf(byId.values());
   }
@@ -143,9 +189,7 @@ public final class Backups implements BackupCatalog {
     for (Backup backup : restorable()) {
       if (givenUp.test(backup)) {
         markAside(backup.folder());
-        synchronized (this) {
-          foldersSetAside.add(backup.folder());
-        }
+        noteIfAside(backup.folder());
       }
     }
   }
@@ -161,7 +205,9 @@ public final class Backups implements BackupCatalog {
   }
 
   private static void markAside(Path folder) throws IOException {
-    DurableFiles.replace(folder.resolve(SET_ASIDE), new byte[0]);
+    DurableFiles.replace(
+        folder.resolve(SET_ASIDE),
+        Json.MAPPER.writeValueAsBytes(new Aside(Aside.FORMAT, System.currentTimeMillis())));
   }
 
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
@@ -251,11 +297,11 @@ public final class Backups implements BackupCatalog {
     List<Backup> displaced = restorable.subList(0, Math.max(0, restorable.size() - RETAINED));
     Backup needed = needsOne ? newest().orElse(null) : null;
     for (Backup backup : all()) {
-      if ((displaced.contains(backup) || backup.entry().expiresAtMs() <= nowMs)
+      if ((displaced.contains(backup) || expiryOf(backup) <= nowMs)
           && !backup.equals(needed)
           && pinned.stream().noneMatch(pin -> pin.folder().equals(backup.folder()))) {
         oldestFirst.remove(backup);
-        foldersSetAside.remove(backup.folder());
+        setAsideAtMs.remove(backup.folder());
         leaving.add(backup);
       }
     }

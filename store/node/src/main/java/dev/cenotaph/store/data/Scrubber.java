@@ -77,7 +77,7 @@ public final class Scrubber implements AutoCloseable {
     while (backups.isDeleting()) {
       throttle.pause();
     }
-    return backups.all().stream().filter(clean).map(Backup::info).toList();
+    return backups.all().stream().filter(clean).map(backups::infoOf).toList();
   }
 
   /** It goes by a full scan, so its cost does not grow with the number of tombstones. */
