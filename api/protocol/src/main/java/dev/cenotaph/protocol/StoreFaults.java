@@ -32,7 +32,9 @@ public final class StoreFaults {
   }
 
   public static boolean stops(StoreFault.Kind kind) {
-    return kind != StoreFault.Kind.UNNAMEABLE_OWNER && kind != StoreFault.Kind.UNDATED_ROWS;
+    return kind != StoreFault.Kind.UNNAMEABLE_OWNER
+        && kind != StoreFault.Kind.UNDATED_ROWS
+        && kind != StoreFault.Kind.NOT_FOLLOWING;
   }
 
   /** Names the first few. */

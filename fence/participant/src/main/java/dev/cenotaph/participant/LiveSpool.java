@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.audit.Spool;
+import dev.cenotaph.participant.audit.SpoolForwarder;
+import dev.cenotaph.participant.audit.SpoolPeers;
 import dev.cenotaph.participant.audit.SpoolShipper;
 import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.Worker;
@@ -18,6 +20,7 @@ import dev.cenotaph.protocol.v1.RefusalBatch;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -58,6 +61,33 @@ public final class LiveSpool implements AutoCloseable {
     var calls = new AuthorityCalls(loop, link.members(), 0);
     shipper = new SpoolShipper(spool, new Worker(loop, loop), link, calls);
     shipper.ship();
+  }
+
+  /**
+   * From now on a refusal also goes to a peer's spool, if one can be reached. Running the result
+   * says that there may be new peers.
+   */
+  public Runnable forwardTo(SpoolPeers peers) {
+    var forwarder = new SpoolForwarder(spool, loop, peers);
+    loop.execute(() -> shipper.forwardWith(forwarder));
+    Runnable forward = () -> loop.execute(forwarder::forward);
+    forward.run();
+    return forward;
+  }
+
+  /** The other half is kept for this node's own refusals, since it takes no writes without room. */
+  public boolean hasRoomForPeers() {
+    return shipper.bytes() < Settings.DEFAULT.spoolBytes() / 2;
+  }
+
+  /** Saves a peer's refusals, and ships them under its name. */
+  public CompletableFuture<Void> keep(List<RefusalBatch> batches) {
+    return CompletableFuture.runAsync(
+        () -> {
+          batches.forEach(spool::keep);
+          shipper.ship();
+        },
+        loop);
   }
 
   /** An action that an operator asks for now. */

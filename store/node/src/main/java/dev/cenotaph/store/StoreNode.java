@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -122,6 +123,7 @@ public final class StoreNode implements NodeCopies, Closeable {
             new Backups(spec, layout),
             new Staging(layout.staging()),
             new Replayer.Counts(new AtomicLong(), new AtomicLong()),
+            new AtomicReference<>(List.of()),
             upkeep,
             logSyncNanos);
     context.data().tidy();
@@ -165,6 +167,10 @@ public final class StoreNode implements NodeCopies, Closeable {
     }
     String name = peers.primaryOf(spec.name(), shard);
     return name == null || name.equals(config.name()) ? null : peers.node(name).orElse(null);
+  }
+
+  Peers peers() {
+    return peers;
   }
 
   /** What other nodes call on this one. */

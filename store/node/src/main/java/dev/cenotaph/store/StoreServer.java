@@ -8,6 +8,7 @@ import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.rpc.FenceCopyService;
 import dev.cenotaph.participant.rpc.RelayService;
+import dev.cenotaph.participant.rpc.SpoolService;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.store.actions.ActionAudit;
 import dev.cenotaph.store.actions.ActionFiles;
@@ -54,12 +55,15 @@ public final class StoreServer {
           closer.register(
               new StoreNode(
                   node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
+      var spoolPeers = closer.register(new GrpcSpoolPeers(node.config(), store.peers()));
+      store.peers().listen(spool.forwardTo(spoolPeers));
       closer.register(new MapWatch(node.config(), store));
       StoreMeters.bind(store, node.meters());
       StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
+      services.add(new SpoolService(store.spec().name(), spool));
       FenceCopyService.Copies participants =
           () -> store.copies().stream().map(copy -> newest.get(copy.shard())).toList();
       services.add(FenceCopyService.ofCopies(node.config().cluster(), node.grants(), participants));

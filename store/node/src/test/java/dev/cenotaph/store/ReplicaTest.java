@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
@@ -143,8 +144,10 @@ class ReplicaTest {
     primary.serve(NO_TRIMMING);
     primary.put("bob", 0, 20);
 
-    replica.start(NO_TRIMMING);
+    long never = Long.MAX_VALUE;
+    replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO));
     until(() -> String.valueOf(replica.store().status().notFollowing()).contains("holds records"));
+    until(() -> replica.custody().warnings().get().toString().contains("NOT_FOLLOWING"));
     assertThat(replica.store().status().appliedOffset()).isEqualTo(15);
     assertThat(replica.store().status().notServing()).contains("cannot follow");
     replica.close();

@@ -160,6 +160,11 @@ public record StoreSpec(
     return new ShardMap(shards);
   }
 
+  /** A node's name is its store's, a hyphen and a number. */
+  public static String storeOfNode(String node) {
+    return node.replaceFirst("-[0-9]+$", "");
+  }
+
   public String nodeName(int number) {
     return name + "-" + number;
   }

@@ -39,6 +39,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.store.v1.Replication",
           "cenotaph.v1.Participation",
           "cenotaph.v1.Shards",
+          "cenotaph.v1.Spools",
           "cenotaph.v1.Tokens",
           "cenotaph.v1.Witness");
 

@@ -8,6 +8,9 @@ import dev.cenotaph.protocol.v1.NodeAction;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -23,12 +26,21 @@ import org.slf4j.LoggerFactory;
 public final class Spool implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
 
+  /** A stretch ends with the batch that brings it to this many. */
+  private static final int STRETCH_EVENTS = 4096;
+
+  /** Refusals that lie before a mark. */
+  record Stretch(List<RefusalBatch> batches, long mark) {}
+
   private final Disk disk;
   private final Identity identity;
   private final LongSupplier epochMillis;
   private final RecordFile file;
   private long next;
   private long afterNext;
+
+  /** A mark less an offset. It grows when the file is emptied, so that no mark is used twice. */
+  private long base;
 
   /** Where the durable records end. A failed append may leave bytes beyond. */
   private volatile long end;
@@ -49,7 +61,11 @@ public final class Spool implements AutoCloseable {
 
   /** Saves events as this node's. */
   public void add(RefusalBatch events) {
-    RefusalBatch batch = fromThisNode(events.toBuilder());
+    keep(fromThisNode(events.toBuilder()));
+  }
+
+  /** Saves events under the name of the node that they give. */
+  public void keep(RefusalBatch batch) {
     if (file.end() != end) {
       file.cutTo(end);
     }
@@ -61,6 +77,7 @@ public final class Spool implements AutoCloseable {
   Optional<RefusalBatch> oldest() throws IOException {
     RecordFile.Entry entry = file.next(next, end);
     if (entry == null) {
+      base += end - file.start();
       next = file.start();
       end = next;
       file.clear();
@@ -69,6 +86,35 @@ public final class Spool implements AutoCloseable {
     afterNext = entry.end();
     return Optional.of(
         entry.damaged() ? reportOf(entry.bytes()) : RefusalBatch.parseFrom(entry.bytes()));
+  }
+
+  /** Names the end of all that has been saved since the spool was opened, or before. */
+  long mark() {
+    return base + end;
+  }
+
+  boolean hasShipped(long mark) {
+    return base + next >= mark;
+  }
+
+  /** The next of this node's refusals that are not shipped yet, in one batch for each boot id. */
+  Stretch ownRefusalsAfter(long mark) throws IOException {
+    Map<Long, RefusalBatch.Builder> byBoot = new LinkedHashMap<>();
+    long at = Math.max(next, mark - base);
+    for (int events = 0; at < end && events < STRETCH_EVENTS; ) {
+      RecordFile.Entry entry = file.next(at, end);
+      at = entry == null ? end : entry.end();
+      if (entry != null && !entry.damaged()) {
+        RefusalBatch batch = RefusalBatch.parseFrom(entry.bytes());
+        events += batch.getRefusalsCount();
+        if (batch.getNode().equals(identity.node()) && batch.getRefusalsCount() > 0) {
+          byBoot
+              .computeIfAbsent(batch.getBootId(), id -> RefusalBatch.newBuilder().setBootId(id))
+              .addAllRefusals(batch.getRefusalsList());
+        }
+      }
+    }
+    return new Stretch(byBoot.values().stream().map(this::fromThisNode).toList(), base + at);
   }
 
   /** Passes over the batch that {@link #oldest} gave last. */

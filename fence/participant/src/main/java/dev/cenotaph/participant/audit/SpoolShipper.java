@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ public final class SpoolShipper {
   private final Worker spooler;
   private final AuthorityLink link;
   private final AuthorityCalls calls;
+  private @Nullable SpoolForwarder forwarder;
   private boolean shipping;
   private CompletableFuture<Void> emptied = new CompletableFuture<>();
 
@@ -38,17 +40,31 @@ public final class SpoolShipper {
     return spool.bytes();
   }
 
+  /** Has refusals copied to a peer before they count as saved. Only on the spool's loop. */
+  public void forwardWith(SpoolForwarder chosen) {
+    spooler.away().checkOnLoop();
+    forwarder = chosen;
+  }
+
   /** One of the callbacks follows, on the caller's loop. */
   public void save(RefusalBatch batch, Loop caller, Runnable saved, Consumer<Exception> failed) {
-    new Worker(spooler.away(), caller)
-        .callFromAnyThread(
+    spooler
+        .away()
+        .execute(
             () -> {
-              spool.add(batch);
+              try {
+                spool.add(batch);
+              } catch (RuntimeException e) {
+                caller.execute(() -> failed.accept(e));
+                return;
+              }
               ship();
-              return true;
-            },
-            ignored -> saved.run(),
-            failed);
+              if (forwarder == null || batch.getRefusalsCount() == 0) {
+                caller.execute(saved);
+              } else {
+                forwarder.afterCopy(() -> caller.execute(saved));
+              }
+            });
   }
 
   /** Ships whatever the spool holds, one batch at a time. */

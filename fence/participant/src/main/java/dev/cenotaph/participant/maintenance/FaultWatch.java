@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class FaultWatch {
 
   private final MaintenanceContext context;
   private final Saga saga;
+  private final Supplier<List<StoreFault>> warnings;
 
   /** Null if the store has no inspector. */
   private final @Nullable Worker worker;
@@ -47,7 +49,12 @@ final class FaultWatch {
   private boolean surveyed;
   private long nextAt;
 
-  FaultWatch(MaintenanceContext context, Saga saga, NodeCustody record) {
+  FaultWatch(
+      MaintenanceContext context,
+      Saga saga,
+      NodeCustody record,
+      Supplier<List<StoreFault>> warnings) {
+    this.warnings = warnings;
     this.context = context;
     this.saga = saga;
     worker = context.tools().surveyor().inspector() == null ? null : context.newWorker("survey");
@@ -74,7 +81,7 @@ final class FaultWatch {
     nextAt = context.loop().nanos() + EVERY_NANOS;
     if (worker == null) {
       // The store may have had an inspector in an earlier incarnation.
-      judge(Survey.getDefaultInstance());
+      judge(Survey.newBuilder().addAllFaults(warnings.get()).build());
       return;
     }
     worker.call(

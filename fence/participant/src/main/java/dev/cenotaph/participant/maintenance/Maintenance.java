@@ -7,6 +7,7 @@ import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class Maintenance {
     context.lapses().adopt(record);
     Worker errands = context.newWorker("maintenance");
     rechecks = new Rechecks(context, errands);
-    faults = new FaultWatch(context, saga, record);
+    faults = new FaultWatch(context, saga, record, custody == null ? List::of : custody.warnings());
     duties =
         custody == null
             ? null

@@ -8,7 +8,7 @@ import dev.cenotaph.authority.audit.v1.StoredActions;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.Refusals;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.RefusalsRequest;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -24,7 +24,6 @@ import java.util.function.Function;
  * with {@link UnavailableException}, after which the call is safe to repeat.
  */
 public final class AuditLog {
-  private static final int MAX_BATCH_BYTES = 8 << 20;
   private static final int MAX_ACTION_BYTES = 16 << 10;
 
   private final AuditReader reader;
@@ -42,19 +41,7 @@ public final class AuditLog {
 
   /** Completes once the events are on a majority. The caller vouches for the batch's node. */
   public CompletableFuture<Void> record(RefusalBatch batch) {
-    checkArgument(
-        !batch.getNode().isEmpty() && !batch.getStore().isEmpty(),
-        "A batch of refusals must name its node and store");
-    checkArgument(
-        batch.getSerializedSize() <= MAX_BATCH_BYTES,
-        "A batch of refusals can have at most %s bytes",
-        MAX_BATCH_BYTES);
-    for (Refusal refusal : batch.getRefusalsList()) {
-      Ids.subject(refusal.getSubject());
-      checkArgument(
-          refusal.getSequence() >= 1 && refusal.getSequence() < Long.MAX_VALUE,
-          "A refusal's sequence number is out of range");
-    }
+    Refusals.check(batch);
     return batch.getRefusalsCount() == 0
         ? CompletableFuture.completedFuture(null)
         : recorder.record(batch);

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.rpc;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
@@ -72,7 +73,12 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
 
   @Override
   public void record(RefusalBatch batch, StreamObserver<RecordReply> reply) {
-    requireSelf(Callers.require(Role.NODE), batch.getNode());
+    Grant caller = Callers.require(Role.NODE);
+    // A node also ships the refusals that its store's other nodes have left in its spool.
+    if (batch.getActionsCount() > 0) {
+      requireSelf(caller, batch.getNode());
+    }
+    requireOwnStore(caller.name(), batch.getStore());
     requireOwnStore(batch.getNode(), batch.getStore());
     Replies.send(recorder.apply(batch).thenApply(done -> RecordReply.getDefaultInstance()), reply);
   }
@@ -85,9 +91,8 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
     }
   }
 
-  /** A node's name is its store's, a hyphen and a number. */
   static void requireOwnStore(String node, String store) {
-    if (!node.replaceFirst("-[0-9]+$", "").equals(store)) {
+    if (!StoreSpec.storeOfNode(node).equals(store)) {
       throw Status.PERMISSION_DENIED
           .withDescription("Node " + node + " may speak only for its own store")
           .asRuntimeException();

@@ -19,6 +19,7 @@ import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.ErasureRequest;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
+import dev.cenotaph.protocol.v1.NodeAction;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.RefusalsRequest;
@@ -79,6 +80,19 @@ class GrpcTest extends AuthorityFixture {
             stream.read();
           });
     }
+  }
+
+  @Test
+  void aNodeShipsTheRefusalsOfItsOwnStoresNodesAndNothingElseOfTheirs() throws Exception {
+    var stub = as("search-0");
+    RefusalBatch peers = RefusalBatch.newBuilder().setNode("search-1").setStore("search").build();
+    stub.record(peers);
+
+    assertDenied(() -> stub.record(peers.toBuilder().setNode("ledger-0").build()));
+    assertDenied(
+        () -> stub.record(peers.toBuilder().setNode("ledger-0").setStore("ledger").build()));
+    assertDenied(
+        () -> stub.record(peers.toBuilder().addActions(NodeAction.getDefaultInstance()).build()));
   }
 
   @Test

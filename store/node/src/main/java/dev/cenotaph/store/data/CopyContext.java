@@ -5,8 +5,11 @@ import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.replication.Replayer;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 
 /**
@@ -15,6 +18,7 @@ import java.util.function.LongConsumer;
  * @param identity its store's number of copies may be out of date. The shard's state has the truth.
  * @param diskId see {@link DiskId}
  * @param peers shared by the node's copies
+ * @param warnings what the copy wants alerts raised for
  * @param upkeep the one thread that takes the copy's backups, trims its log and replaces its data
  */
 public record CopyContext(
@@ -28,6 +32,7 @@ public record CopyContext(
     Backups backups,
     Staging staging,
     Replayer.Counts counts,
+    AtomicReference<List<StoreFault>> warnings,
     Loop upkeep,
     LongConsumer logSyncNanos) {
   public DataFolder data() {

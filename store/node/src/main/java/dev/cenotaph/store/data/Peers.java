@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Peers {
   private final NodeConfig config;
   private final StoreSpec store;
   private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile boolean replicated;
 
   public Peers(NodeConfig config) {
@@ -62,6 +64,13 @@ public final class Peers {
         && shards.getShardsList().stream().anyMatch(shard -> shard.getCopiesCount() > 1)) {
       replicated = true;
     }
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Runs the listener, which must not block, after each change. The result removes it. */
+  public Runnable listen(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
   }
 
   /** Whether the store's shards are known to have several copies. It never turns false again. */
@@ -128,6 +137,13 @@ public final class Peers {
     }
     StoreSpec spec = config.cluster().store(storeName);
     return spec.copies() == 1 && !(replicated && spec.equals(store)) ? spec.nodeName(shard) : null;
+  }
+
+  /** Whether a shard has a primary that its other copies would replace if it fell silent. */
+  public boolean hasElectedPrimary(String storeName, int shard) {
+    return state(storeName, shard)
+        .filter(state -> state.getCopiesCount() > 1 && !state.getPrimary().isEmpty())
+        .isPresent();
   }
 
   private Optional<ShardState> state(String storeName, int shard) {

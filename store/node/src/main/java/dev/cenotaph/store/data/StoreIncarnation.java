@@ -84,7 +84,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
             engine::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = context.layout();
     purger = new IncarnationPurger(this, engine, inbound, context.data());
-    var custody = new Custody(engine.rawScan(), purger, context.backups());
+    var custody = new Custody(engine.rawScan(), purger, context.backups(), context.warnings()::get);
     fencing =
         context
             .fencing()

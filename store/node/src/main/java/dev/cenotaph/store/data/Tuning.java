@@ -8,13 +8,30 @@ import java.time.Duration;
  * @param backupAfterBytes the least growth of its log at which a primary backs itself up
  * @param keepLogBytes how much log is kept for slow replicas even when backups cover it
  * @param checkpointRecords how many applied records bring a checkpoint forward
+ * @param replicaPatience how long a replica may fail to follow before it says so
  */
 public record Tuning(
     long segmentBytes,
     long backupAfterBytes,
     long keepLogBytes,
     Duration checkpointInterval,
-    long checkpointRecords) {
+    long checkpointRecords,
+    Duration replicaPatience) {
   public static final Tuning DEFAULT =
       new Tuning(8L << 20, 256L << 20, 1L << 30, Duration.ofSeconds(30), 1_000_000);
+
+  public Tuning(
+      long segmentBytes,
+      long backupAfterBytes,
+      long keepLogBytes,
+      Duration checkpointInterval,
+      long checkpointRecords) {
+    this(
+        segmentBytes,
+        backupAfterBytes,
+        keepLogBytes,
+        checkpointInterval,
+        checkpointRecords,
+        Duration.ofSeconds(10));
+  }
 }

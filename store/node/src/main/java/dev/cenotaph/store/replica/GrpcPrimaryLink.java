@@ -5,9 +5,11 @@ import static dev.cenotaph.store.data.ReplicationWire.position;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
+import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.PrimaryLink;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -25,23 +27,60 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 
-/** A replica's calls to its primary over gRPC. Moving a backup blocks the follower's thread. */
+/**
+ * A replica's calls to its primary over gRPC. They go to the copy that the shard map names, and
+ * break off when it names another. Moving a backup blocks the follower's thread.
+ */
 final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   private final CopyContext context;
   private final StoreIncarnation store;
   private final Executor followerLoop;
-  private final ManagedChannel channel;
+  private final String primaryStore;
+  private final Runnable stopListening;
+  private volatile ManagedChannel channel;
+  private volatile boolean seeding;
+
+  // Guarded by this.
+  private NodeSpec target;
+  private boolean closed;
 
   GrpcPrimaryLink(CopyContext context, StoreIncarnation store, Executor followerLoop) {
     this.context = context;
     this.store = store;
     this.followerLoop = followerLoop;
-    String primary = Objects.requireNonNull(context.identity().store().primary());
-    var node = context.config().cluster().nodesOf(primary).get(context.identity().shard());
-    channel = Channels.peer(context.config(), node.rpc());
+    primaryStore = Objects.requireNonNull(context.identity().store().primary());
+    target = context.config().cluster().nodesOf(primaryStore).get(context.identity().shard());
+    channel = Channels.peer(context.config(), target.rpc());
+    stopListening = context.peers().listen(this::turnToPrimary);
+    turnToPrimary();
+  }
+
+  /** A frozen primary ends no call, so its calls are ended from here. */
+  private synchronized void turnToPrimary() {
+    Peers peers = context.peers();
+    NodeSpec named =
+        Optional.ofNullable(peers.primaryOf(primaryStore, context.identity().shard()))
+            .flatMap(peers::node)
+            .orElse(target);
+    if (!closed && !named.equals(target)) {
+      ManagedChannel former = channel;
+      target = named;
+      channel = Channels.peer(context.config(), named.rpc());
+      former.shutdownNow();
+    }
+  }
+
+  /** Whether the shard has several copies, and one of them leads. */
+  boolean primaryIsWatched() {
+    return context.peers().hasElectedPrimary(primaryStore, context.identity().shard());
+  }
+
+  boolean seeding() {
+    return seeding;
   }
 
   @Override
@@ -84,11 +123,14 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   @Override
   public void seed(LogMarker from, SeedListener listener) {
     channel.resetConnectBackoff();
+    seeding = true;
     try {
       blocking(() -> fetch(from, listener));
       listener.onFetched();
     } catch (IOException e) {
       listener.onFailure(e);
+    } finally {
+      seeding = false;
     }
   }
 
@@ -131,7 +173,9 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
+    stopListening.run();
     channel.shutdownNow();
   }
 }

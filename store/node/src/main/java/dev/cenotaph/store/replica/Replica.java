@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
@@ -20,7 +21,9 @@ import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.Follower;
 import dev.cenotaph.store.replication.ServedMark;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,8 @@ public final class Replica implements NodeRole {
   private final CopyContext context;
   private final ServedMark served;
   private volatile ReplicaIncarnation current;
+  private volatile long ledSinceNanos = System.nanoTime();
+  private long followedNanos = System.nanoTime();
 
   public Replica(CopyContext context) throws IOException {
     this.context = context;
@@ -109,6 +114,41 @@ public final class Replica implements NodeRole {
     }
     current.tidy();
     served.maintain(current.store(), current.follower().silence());
+    watchFollowing();
+  }
+
+  /** A fetch of a backup raises no alert however long it takes, and clears none until it ends. */
+  private void watchFollowing() {
+    long now = System.nanoTime();
+    if (!current.link().primaryIsWatched()) {
+      ledSinceNanos = now;
+    }
+    String obstacle = obstacle(current);
+    if (obstacle == null) {
+      followedNanos = now;
+      context.warnings().set(List.of());
+    } else if (now - followedNanos >= context.tuning().replicaPatience().toNanos()
+        && !current.link().seeding()) {
+      StoreFault.Builder fault = StoreFault.newBuilder().setKind(StoreFault.Kind.NOT_FOLLOWING);
+      fault
+          .setName(Objects.requireNonNull(context.identity().store().primary()))
+          .setDetail(obstacle);
+      context.warnings().set(List.of(fault.build()));
+    }
+  }
+
+  /**
+   * A primary with no other copy may simply be down, and its replica then serves what it has. One
+   * that keeps its place among three copies is up, so its silence is the replica's trouble.
+   */
+  private @Nullable String obstacle(ReplicaIncarnation now) {
+    String obstacle = now.follower().obstacle();
+    Duration patience = context.tuning().replicaPatience();
+    boolean cutOff =
+        now.follower().silence().compareTo(patience) >= 0
+            && now.link().primaryIsWatched()
+            && System.nanoTime() - ledSinceNanos >= patience.toNanos();
+    return obstacle == null && cutOff ? "It hears nothing from the copy that leads" : obstacle;
   }
 
   @Override
@@ -116,7 +156,7 @@ public final class Replica implements NodeRole {
     ReplicaIncarnation now = current;
     Follower follower = now.follower();
     long applied = now.store().applier().offset();
-    String obstacle = follower.obstacle();
+    String obstacle = obstacle(now);
     return new StoreStatus(
         obstacle == null ? now.store().notServing() : "It cannot follow its primary. " + obstacle,
         follower.trouble(),

@@ -32,6 +32,10 @@ final class ReplicaIncarnation implements Closeable {
     return store;
   }
 
+  GrpcPrimaryLink link() {
+    return link;
+  }
+
   Follower follower() {
     return follower;
   }
