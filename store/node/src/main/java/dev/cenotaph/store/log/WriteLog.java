@@ -39,6 +39,7 @@ public final class WriteLog implements AutoCloseable {
   private final Disk folder;
   private final SegmentIndex segments;
   private final SegmentIndex.Tail tail;
+  private final @Nullable LogDamagedException tailDamage;
   private final ValueFiles files;
   private final Lineage earlier;
   private volatile History history;
@@ -57,6 +58,13 @@ public final class WriteLog implements AutoCloseable {
     lineage = history.after(earlier);
     segments = new SegmentIndex(folder, history.logId());
     tail = segments.load(history.epochs().get(0).after());
+    // The tail is the one found now, so it says nothing of the epochs that begin later.
+    tailDamage =
+        tail.damage() == null && tail.offset() < history.newest().after()
+            ? new LogDamagedException(
+                "%s ends at offset %d, but once reached %d"
+                    .formatted(folder, tail.offset(), history.newest().after()))
+            : tail.damage();
     files = new ValueFiles(folder.folder(LogFolder.VALUES), place.values());
   }
 
@@ -95,12 +103,7 @@ public final class WriteLog implements AutoCloseable {
 
   /** Why synced records are missing from the end, if they are. Those before can still be read. */
   public @Nullable LogDamagedException tailDamage() {
-    if (tail.damage() == null && tail.offset() < history.newest().after()) {
-      return new LogDamagedException(
-          "%s ends at offset %d, but once reached %d"
-              .formatted(folder, tail.offset(), history.newest().after()));
-    }
-    return tail.damage();
+    return tailDamage;
   }
 
   public void checkTail() throws LogDamagedException {
