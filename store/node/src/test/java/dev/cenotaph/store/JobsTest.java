@@ -1,5 +1,7 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.engines.queue.QueueEngine;
+import dev.cenotaph.engines.JobQueue;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +63,30 @@ class JobsTest {
     assertThat(node.store().take(1, LONG, LONG, () -> true).get())
         .extracting(StoredRow::deliveries)
         .containsExactly(2);
+  }
+
+  @Test
+  void aDeadLetterOutlivesTheDataFolder() throws Exception {
+    node.put("ann", 0, 1);
+    for (int i = 0; i <= QueueEngine.MAX_DELIVERIES; i++) {
+      node.store().take(1, Duration.ZERO, Duration.ZERO, () -> true).get();
+    }
+    assertThat(deadLetters()).hasSize(1);
+    node.close();
+    TestNode.delete(node.layout().data());
+    node.serve(NO_TRIMMING);
+
+    assertThat(node.store().take(1, LONG, Duration.ZERO, () -> true).get()).isEmpty();
+    assertThat(deadLetters()).hasSize(1);
+    assertThat(node.store().ack(List.of(deadLetters().get(0).offset())).get()).isEmpty();
+    assertThat(deadLetters()).isEmpty();
+  }
+
+  private List<StoredRow> deadLetters() throws Exception {
+    return node.store()
+        .read((engine, filter) -> ((JobQueue) engine).deadLetters("", 10, filter))
+        .get()
+        .rows();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.queue;
 
+import java.util.ArrayList;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
@@ -164,6 +165,65 @@ class QueueEngineTest extends RowEngineContract {
           .extracting(StoredRow::offset, StoredRow::deliveries)
           .containsExactly(tuple(1L, 2), tuple(3L, 1));
       assertThat(queue.verifier().count(everyRowOf("bo"))).containsExactly(0);
+    }
+  }
+
+  @Test
+  void aJobIsADeadLetterOnlyOnceTheLogSaysSoAndIsFoundAgainUntilThen() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1);
+      for (int i = 0; i <= QueueEngine.MAX_DELIVERIES; i++) {
+        nowNanos += VISIBILITY.toNanos();
+        take(queue, 1);
+      }
+      assertThat(queue.exhausted()).containsExactly(1L);
+      assertThat(queue.deadLetters("", 10, SHOW_ALL).rows()).isEmpty();
+
+      nowNanos += VISIBILITY.toNanos();
+      assertThat(take(queue, 1)).isEmpty();
+      assertThat(queue.exhausted()).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void aFollowerKeepsAcksAndDeadLettersAndRevivesNoFinishedJob() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      List<Change> log = new ArrayList<>();
+      for (long id = 1; id <= 3000; id++) {
+        log.add(put(id, "ann", 1, "k", ""));
+      }
+      log.add(new Change.DeadLetter(log.size() + 1, 2500));
+      queue.apply(List.copyOf(log));
+      long offset = log.size();
+      log.clear();
+      for (long id = 1; id < 3000; id++) {
+        if (id != 2000 && id != 2500) {
+          log.add(new Change.Ack(++offset, id));
+        }
+      }
+      log.add(new Change.DeadLetter(offset + 1, 7));
+      queue.apply(log);
+
+      queue.lead(id -> -id);
+
+      assertThat(take(queue, 10)).containsExactly(-2000L, -3000L);
+      assertThat(queue.deadLetters("", 10, SHOW_ALL).rows())
+          .extracting(StoredRow::offset, StoredRow::deliveries)
+          .containsExactly(tuple(-2500L, QueueEngine.MAX_DELIVERIES));
+    }
+  }
+
+  @Test
+  void aCopyThatLeadsAgainHandsOutWhatWasTakenBefore() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1, 2, 3);
+      take(queue, 3);
+      queue.apply(List.of(new Change.Ack(4, 2), put(5, "ann", 1, "k", "")));
+
+      queue.lead(id -> id);
+
+      assertThat(take(queue, 10)).containsExactly(1L, 3L, 5L);
+      assertThat(take(queue, 10)).isEmpty();
     }
   }
 

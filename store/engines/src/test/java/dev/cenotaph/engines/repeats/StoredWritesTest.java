@@ -1,0 +1,204 @@
+package dev.cenotaph.engines.repeats;
+
+import static dev.cenotaph.engines.repeats.Verdict.FORGOTTEN;
+import static dev.cenotaph.engines.repeats.Verdict.NEW;
+import static dev.cenotaph.engines.repeats.Verdict.STORED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
+import dev.cenotaph.protocol.v1.Sender;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StoredWritesTest {
+  private static final Bounds THREE_SENDERS = new Bounds(4 * SenderIds.OVERHEAD_BYTES - 1, 700, 3);
+
+  /** All in one group, so that each that is forgotten casts doubt on the others. */
+  private static Sender.Builder sender(int number) {
+    return Sender.newBuilder().setId(256L * number).setStartedAtMs(number);
+  }
+
+  private static Stamp first(int sender, long id) {
+    return new Stamp(sender(sender).build(), id, false, null);
+  }
+
+  private static Stamp again(int sender, long id) {
+    return new Stamp(sender(sender).setResent(true).build(), id, false, null);
+  }
+
+  private static Stamp keyed(String subject, long generation, String key) {
+    return new Stamp(null, 0, false, IdempotencyKey.of(subject, generation, key));
+  }
+
+  @Test
+  void tellsAForgottenSenderFromOneWhoseFirstBatchNeverArrived() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    for (int sender = 1; sender <= 4; sender++) {
+      table.add(first(sender, 1));
+    }
+    table = new StoredWrites(THREE_SENDERS, table.copy().toMessage());
+
+    assertThat(table.judge(again(1, 1))).isEqualTo(FORGOTTEN);
+    assertThat(table.judge(again(2, 1))).isEqualTo(STORED);
+    assertThat(table.judge(again(5, 1))).isEqualTo(NEW);
+
+    assertThat(table.judge(first(1, 2))).isEqualTo(NEW);
+    table.add(first(1, 2));
+    assertThat(table.judge(again(1, 1))).isEqualTo(FORGOTTEN);
+    assertThat(table.judge(again(1, 2))).isEqualTo(STORED);
+    assertThat(table.judge(again(1, 3))).isEqualTo(NEW);
+  }
+
+  @Test
+  void aCopyThatFirstHearsOfAForgottenSenderByAResendTrustsNoOtherId() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    for (int sender = 1; sender <= 4; sender++) {
+      table.add(first(sender, 9));
+    }
+    table.add(again(1, 5));
+
+    assertThat(table.judge(again(1, 9))).isEqualTo(FORGOTTEN);
+  }
+
+  @Test
+  void anOriginalThatArrivesAfterItWasSettledIsNotStored() {
+    StoredWrites table = new StoredWrites(Bounds.DEFAULT);
+    table.add(again(1, 1));
+    assertThat(table.judge(first(1, 1))).isEqualTo(STORED);
+
+    table.add(new Stamp(sender(1).setSettledBelow(5000).build(), 5000, false, null));
+    assertThat(table.judge(first(1, 1))).isEqualTo(FORGOTTEN);
+  }
+
+  @Test
+  void staysSmallForASenderThatNeverSettlesOrWhoseIdsJump() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    for (long id = 0; id < 100_000; id += 2) {
+      table.add(first(1, id));
+    }
+    assertThat(table.judge(again(1, 99_400))).isEqualTo(STORED);
+    assertThat(table.judge(again(1, 99_401))).isEqualTo(NEW);
+    assertThat(table.judge(again(1, 99_000))).isEqualTo(FORGOTTEN);
+    assertThat(table.toMessage().getSenders(0).getStored().size()).isLessThan(200);
+
+    assertThat(table.judge(first(1, Long.MAX_VALUE))).isEqualTo(NEW);
+    table.add(first(1, Long.MAX_VALUE));
+    assertThat(table.judge(again(1, Long.MAX_VALUE))).isEqualTo(STORED);
+  }
+
+  @Test
+  void remembersTheNewestKeysEachForItsSubjectAndGeneration() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    List.of("a", "b", "c", "d").forEach(key -> table.add(keyed("ann", 1, key)));
+    StoredWrites loaded = new StoredWrites(THREE_SENDERS, table.toMessage());
+
+    assertThat(loaded.judge(keyed("ann", 1, "a"))).isEqualTo(NEW);
+    assertThat(loaded.judge(keyed("ann", 1, "b"))).isEqualTo(STORED);
+    assertThat(loaded.judge(keyed("ann", 2, "b"))).isEqualTo(NEW);
+    assertThat(loaded.judge(keyed("bob", 1, "b"))).isEqualTo(NEW);
+  }
+
+  @Test
+  void noHistoryStoresAWriteTwiceOrConfirmsOneThatIsNotStored() {
+    Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
+    for (int seed = 0; seed < 300; seed++) {
+      new Shard(seed, THREE_SENDERS).run(seen);
+    }
+    assertThat(seen).containsExactly(NEW, STORED, FORGOTTEN);
+  }
+
+  @Test
+  void aTableWithRoomForgetsNoUnsettledWrite() {
+    Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
+    for (int seed = 0; seed < 100; seed++) {
+      new Shard(seed, Bounds.DEFAULT).run(seen);
+    }
+    assertThat(seen).containsExactly(NEW, STORED);
+  }
+
+  /** Senders that lose, resend and settle writes, and primaries that lose their log's tail. */
+  private static final class Shard {
+    private static final int SENDERS = 6;
+
+    private final int seed;
+    private final Random random;
+    private final Bounds bounds;
+    private final long[] next = new long[SENDERS + 1];
+    private final long[] settled = new long[SENDERS + 1];
+    private final List<Stamp> log = new ArrayList<>();
+    private final Set<List<Long>> stored = new HashSet<>();
+    private int committed;
+    private StoredWrites primary;
+
+    Shard(int seed, Bounds bounds) {
+      this.seed = seed;
+      this.bounds = bounds;
+      random = new Random(seed);
+      primary = new StoredWrites(bounds);
+    }
+
+    void run(Set<Verdict> seen) {
+      for (int step = 0; step < 500; step++) {
+        int number = 1 + random.nextInt(1 + random.nextInt(SENDERS));
+        long open = next[number] - settled[number];
+        int choice = random.nextInt(40);
+        if (choice == 0) {
+          takeOver();
+        } else if (choice < 4) {
+          settled[number] += random.nextLong(open + 1);
+        } else if (choice < 20 && open > 0) {
+          long from = settled[number] + random.nextLong(open);
+          send(number, from, Math.min(next[number], from + 40), true, seen);
+        } else {
+          long from = next[number];
+          next[number] += 1 + random.nextInt(40);
+          if (random.nextInt(4) > 0) {
+            send(number, from, next[number], false, seen);
+          }
+        }
+      }
+    }
+
+    private void send(int number, long from, long to, boolean resent, Set<Verdict> seen) {
+      Sender sender = sender(number).setSettledBelow(settled[number]).setResent(resent).build();
+      for (long id = from; id < to; id++) {
+        if (random.nextInt(10) == 0) {
+          continue;
+        }
+        Stamp stamp = new Stamp(sender, id, false, null);
+        Verdict verdict = primary.judge(stamp);
+        seen.add(verdict);
+        if (verdict != FORGOTTEN) {
+          if (stored.add(nameOf(stamp)) != (verdict == NEW)) {
+            throw new AssertionError("Seed " + seed + " judges " + nameOf(stamp) + " " + verdict);
+          }
+          primary.add(stamp);
+          log.add(stamp);
+        }
+      }
+    }
+
+    /** The next primary has saved its table at one point, and replays from an earlier one. */
+    private void takeOver() {
+      committed += random.nextInt(log.size() - committed + 1);
+      log.subList(committed, log.size()).clear();
+      stored.clear();
+      log.forEach(stamp -> stored.add(nameOf(stamp)));
+      int saved = random.nextInt(committed + 1);
+      StoredWrites follower = new StoredWrites(bounds);
+      log.subList(0, saved).forEach(follower::add);
+      follower = new StoredWrites(bounds, follower.toMessage());
+      log.subList(random.nextInt(saved + 1), committed).forEach(follower::add);
+      primary = follower.copy();
+    }
+
+    private static List<Long> nameOf(Stamp stamp) {
+      return List.of(stamp.sender().getId(), stamp.id());
+    }
+  }
+}
