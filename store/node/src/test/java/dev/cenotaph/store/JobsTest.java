@@ -1,12 +1,12 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.engines.queue.QueueEngine;
-import dev.cenotaph.engines.JobQueue;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -75,7 +75,10 @@ class ResentWritesTest {
 
   private void assertRepeatsLeave(List<String> rows) throws Exception {
     assertThat(
-            send(put(1, AGAIN, "a", "old"), delete(2, AGAIN, "b"), keyed("ann", "c", "old", "order-1")))
+            send(
+                put(1, AGAIN, "a", "old"),
+                delete(2, AGAIN, "b"),
+                keyed("ann", "c", "old", "order-1")))
         .containsExactly("accepted", "accepted", "accepted");
     assertThat(rows()).isEqualTo(rows);
   }

@@ -1,11 +1,8 @@
 package dev.cenotaph.engines.repeats;
 
-import dev.cenotaph.engines.format.SavedKey;
 import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.Sender;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /**
  * The stamps of a shard's recent writes. Adding one again does no harm, so a saved table may be
@@ -17,32 +14,31 @@ public final class StoredWrites {
    *
    * @param senderBytes the memory for all senders together
    * @param idsPerSender how far behind its newest write a sender may resend
-   * @param keys how many idempotency keys
+   * @param keys how many idempotency keys, at least
    */
   public record Bounds(long senderBytes, int idsPerSender, int keys) {
-    /** About 50,000 senders in 8 MiB. The keys take about 36 MiB if they are all in use. */
+    /** About 50,000 senders in 8 MiB. The keys take about 16 MiB if they are all in use. */
     public static final Bounds DEFAULT = new Bounds(8 << 20, 1 << 23, 250_000);
   }
 
   private final Bounds bounds;
   private final Senders senders;
-  private final Set<IdempotencyKey> keysOldestFirst = new LinkedHashSet<>();
+  private final RecentKeys keys;
 
   public StoredWrites(Bounds bounds) {
     this.bounds = bounds;
     senders = new Senders(bounds);
+    keys = new RecentKeys(bounds.keys());
   }
 
   public StoredWrites(Bounds bounds, SavedWrites saved) {
     this(bounds);
     senders.load(saved);
-    for (SavedKey key : saved.getKeysList()) {
-      add(new IdempotencyKey(key.getSubject(), key.getGeneration(), key.getHigh(), key.getLow()));
-    }
+    keys.load(saved);
   }
 
   public Verdict judge(Stamp stamp) {
-    if (stamp.key() != null && keysOldestFirst.contains(stamp.key())) {
+    if (stamp.key() != null && keys.contains(stamp.key())) {
       return Verdict.STORED;
     }
     Sender sender = stamp.sender();
@@ -54,14 +50,7 @@ public final class StoredWrites {
       senders.add(stamp.sender(), stamp.id());
     }
     if (stamp.key() != null) {
-      add(stamp.key());
-    }
-  }
-
-  private void add(IdempotencyKey key) {
-    keysOldestFirst.add(key);
-    if (keysOldestFirst.size() > bounds.keys()) {
-      keysOldestFirst.remove(keysOldestFirst.iterator().next());
+      keys.add(stamp.key());
     }
   }
 
@@ -70,27 +59,20 @@ public final class StoredWrites {
    * writes for good, so they are not needed.
    */
   public boolean purge(Tombstones tombstones) {
-    return keysOldestFirst.removeIf(key -> tombstones.cover(key.subject(), key.generation()));
+    return keys.purge(tombstones);
   }
 
   public StoredWrites copy() {
     StoredWrites copy = new StoredWrites(bounds);
     senders.copyTo(copy.senders);
-    copy.keysOldestFirst.addAll(keysOldestFirst);
+    keys.copyTo(copy.keys);
     return copy;
   }
 
   public SavedWrites toMessage() {
     SavedWrites.Builder saved = SavedWrites.newBuilder();
     senders.save(saved);
-    for (IdempotencyKey key : keysOldestFirst) {
-      saved.addKeys(
-          SavedKey.newBuilder()
-              .setSubject(key.subject())
-              .setGeneration(key.generation())
-              .setHigh(key.high())
-              .setLow(key.low()));
-    }
+    keys.save(saved);
     return saved.build();
   }
 }

@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.queue;
 
-import java.util.ArrayList;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
@@ -14,6 +13,7 @@ import dev.cenotaph.engines.StoredRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -16,7 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StoredWritesTest {
-  private static final Bounds THREE_SENDERS = new Bounds(4 * SenderIds.OVERHEAD_BYTES - 1, 700, 3);
+  private static final Bounds THREE_SENDERS = new Bounds(4 * SenderIds.OVERHEAD_BYTES - 1, 700, 80);
 
   /** All in one group, so that each that is forgotten casts doubt on the others. */
   private static Sender.Builder sender(int number) {
@@ -94,13 +94,29 @@ class StoredWritesTest {
   @Test
   void remembersTheNewestKeysEachForItsSubjectAndGeneration() {
     StoredWrites table = new StoredWrites(THREE_SENDERS);
-    List.of("a", "b", "c", "d").forEach(key -> table.add(keyed("ann", 1, key)));
-    StoredWrites loaded = new StoredWrites(THREE_SENDERS, table.toMessage());
+    for (int i = 0; i < 300; i++) {
+      table.add(keyed("ann", 1, "k" + i));
+      table = i % 7 == 0 ? new StoredWrites(THREE_SENDERS, table.toMessage()) : table.copy();
+      for (int known = Math.max(0, i - 79); known <= i; known++) {
+        assertThat(table.judge(keyed("ann", 1, "k" + known))).isEqualTo(STORED);
+      }
+      assertThat(table.judge(keyed("ann", 1, "k" + (i - 90)))).isEqualTo(NEW);
+      assertThat(table.judge(keyed("ann", 2, "k" + i))).isEqualTo(NEW);
+      assertThat(table.judge(keyed("bob", 1, "k" + i))).isEqualTo(NEW);
+    }
+  }
 
-    assertThat(loaded.judge(keyed("ann", 1, "a"))).isEqualTo(NEW);
-    assertThat(loaded.judge(keyed("ann", 1, "b"))).isEqualTo(STORED);
-    assertThat(loaded.judge(keyed("ann", 2, "b"))).isEqualTo(NEW);
-    assertThat(loaded.judge(keyed("bob", 1, "b"))).isEqualTo(NEW);
+  @Test
+  void aCopyAndItsOriginalGoTheirOwnWays() {
+    StoredWrites applied = new StoredWrites(Bounds.DEFAULT);
+    applied.add(first(1, 1));
+    applied.add(keyed("ann", 1, "a"));
+    StoredWrites logged = applied.copy();
+    logged.add(first(1, 2));
+    logged.add(keyed("ann", 1, "b"));
+
+    assertThat(applied.judge(again(1, 2))).isEqualTo(NEW);
+    assertThat(applied.judge(keyed("ann", 1, "b"))).isEqualTo(NEW);
   }
 
   @Test

@@ -47,7 +47,8 @@ class RecordCodecTest {
         assertSame(seed, purged == null ? frame : purged, withoutAnn(records));
         if (purged != null) {
           assertThat(RecordCodec.without(purged, ANN_ERASED, new HashSet<>())).isNull();
-          assertThat(purged.records()).isEqualTo(encode(frame.after(), withoutAnn(records)).records());
+          assertThat(purged.records())
+              .isEqualTo(encode(frame.after(), withoutAnn(records)).records());
         }
       }
     }
