@@ -976,6 +976,10 @@ paths:
         - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: Cenotaph-Generation, in: header, schema: {type: integer}}
+        - name: Idempotency-Key
+          in: header
+          description: "Makes a retry safe. A write with the same subject, generation and idempotency key as one of the shard's last 250,000 writes that had one passes the gate, gets 200, and is not stored again, whatever its row and value."
+          schema: {type: string, pattern: "^[ -~]{1,128}$"}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -999,6 +1003,10 @@ paths:
         - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: Cenotaph-Generation, in: header, schema: {type: integer}}
+        - name: Idempotency-Key
+          in: header
+          description: "As for a write. A repeated delete spares the rows written since the first."
+          schema: {type: string, pattern: "^[ -~]{1,128}$"}
       responses:
         "200":
           description: Durable

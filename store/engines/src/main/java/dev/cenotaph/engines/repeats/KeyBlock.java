@@ -1,12 +1,10 @@
 package dev.cenotaph.engines.repeats;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
-import dev.cenotaph.participant.Tombstones;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A set of up to {@link #MAX_KEYS} idempotency keys in a few arrays, which are quick to copy and
@@ -75,7 +73,8 @@ final class KeyBlock {
   private IdempotencyKey key(int number) {
     int start = subjectStart(number);
     String subject = new String(subjects, start, subjectStart(number + 1) - start, UTF_8);
-    return new IdempotencyKey(subject, word(number, GENERATION), word(number, HIGH), word(number, LOW));
+    return new IdempotencyKey(
+        subject, word(number, GENERATION), word(number, HIGH), word(number, LOW));
   }
 
   /** The slot that holds this hash, or the empty one in which it belongs. */

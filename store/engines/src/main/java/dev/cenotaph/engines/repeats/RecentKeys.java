@@ -1,8 +1,8 @@
 package dev.cenotaph.engines.repeats;
 
-import dev.cenotaph.engines.format.SavedKey;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.engines.format.SavedKey;
 import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.participant.Tombstones;
 import java.util.ArrayList;
@@ -52,7 +52,10 @@ final class RecentKeys {
     for (int i = 0; i < oldestFirst.size(); i++) {
       KeyBlock block = oldestFirst.get(i);
       KeyBlock kept = new KeyBlock();
-      block.keys().filter(key -> !tombstones.cover(key.subject(), key.generation())).forEach(kept::add);
+      block
+          .keys()
+          .filter(key -> !tombstones.cover(key.subject(), key.generation()))
+          .forEach(kept::add);
       any |= kept.size() < block.size();
       oldestFirst.set(i, kept);
     }

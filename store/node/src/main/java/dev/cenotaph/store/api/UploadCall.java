@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteReply;
 import dev.cenotaph.store.Upload;
@@ -103,8 +104,8 @@ final class UploadCall implements StreamObserver<Mutation> {
     if (started == null) {
       throw new IllegalArgumentException("An upload needs a first message that names the row");
     }
-    Write write =
-        new Write(0, first.getSubject(), first.getGeneration(), first.getKey(), started.finish());
+    Sender sender = first.hasSender() ? first.getSender() : null;
+    Write write = Write.of(first.getId(), first, started.finish(), sender);
     end();
     SingleWrite.submit(requests, write).thenAccept(this::answer);
   }
@@ -123,8 +124,9 @@ final class UploadCall implements StreamObserver<Mutation> {
     }
     WriteReply.Builder reply = WriteReply.newBuilder();
     rejection
-        .map(this::explain)
-        .ifPresentOrElse(reply::addRejections, () -> reply.addAccepted(0).addAccepted(1));
+        .map(rejected -> explain(rejected).toBuilder().setId(first.getId()))
+        .ifPresentOrElse(
+            reply::addRejections, () -> reply.addAccepted(first.getId()).addAccepted(1));
     client.onNext(reply.build());
     client.onCompleted();
   }

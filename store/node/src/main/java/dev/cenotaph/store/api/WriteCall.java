@@ -5,6 +5,7 @@ import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
@@ -103,11 +104,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     List<Write> writes = new ArrayList<>(batch.getWritesCount());
     long bytes = 0;
     long id = batch.getFirstId();
+    Sender from = batch.hasSender() ? batch.getSender() : null;
     for (Mutation mutation : batch.getWritesList()) {
       Value value = mutation.getDelete() ? null : new Value.InMemory(mutation.getValue());
-      Write write =
-          new Write(
-              id++, mutation.getSubject(), mutation.getGeneration(), mutation.getKey(), value);
+      Write write = Write.of(id++, mutation, value, from);
       if (write.generation() < 0) {
         reject(List.of(write), Messages.GENERATION_TOO_HIGH);
       } else {

@@ -3,6 +3,7 @@ package dev.cenotaph.store.api;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.Generations;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Writing and deleting one row over HTTP. */
 record WriteRoutes(Requests requests) {
   static final String GENERATION = "Cenotaph-Generation";
+  static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
   private static final int PIECE_BYTES = 256 << 10;
 
@@ -32,15 +34,18 @@ record WriteRoutes(Requests requests) {
 
   void put(Context context) throws IOException {
     Named named = named(context);
-    submit(context, named, body(context, named));
+    String idempotencyKey = idempotencyKey(context);
+    submit(context, named, idempotencyKey, body(context, named));
   }
 
   void delete(Context context) {
-    submit(context, named(context), null);
+    submit(context, named(context), idempotencyKey(context), null);
   }
 
-  private void submit(Context context, Named named, @Nullable Value value) {
-    Write write = new Write(0, named.subject(), named.generation(), named.key(), value);
+  private void submit(
+      Context context, Named named, @Nullable String idempotencyKey, @Nullable Value value) {
+    Write write =
+        new Write(0, named.subject(), named.generation(), named.key(), value, null, idempotencyKey);
     AsyncReply.answer(
         context,
         SingleWrite.submit(requests, write),
@@ -105,6 +110,21 @@ record WriteRoutes(Requests requests) {
         Ids.subject(context.pathParam("subject")),
         Ids.key(context.pathParam("key")),
         generation(Collections.list(context.req().getHeaders(GENERATION))));
+  }
+
+  private static @Nullable String idempotencyKey(Context context) {
+    List<String> keys = Collections.list(context.req().getHeaders(IDEMPOTENCY_KEY));
+    if (keys.isEmpty()) {
+      return null;
+    }
+    String flaw =
+        keys.size() > 1
+            ? "A write may have one " + IDEMPOTENCY_KEY
+            : IdempotencyKey.flaw(keys.get(0));
+    if (flaw != null) {
+      throw new IllegalArgumentException(flaw);
+    }
+    return keys.get(0);
   }
 
   private static long generation(List<String> headers) {

@@ -19,10 +19,12 @@ import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TakeRequest;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
+import dev.cenotaph.store.Write;
 import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -119,6 +122,33 @@ class RowsServiceTest {
     Row listed = writer.list(ANNS_ROWS).getRows(0);
     assertThat(listed.getSize()).isEqualTo(blob.size());
     assertThat(listed.getValue()).isEmpty();
+  }
+
+  @Test
+  void batchesAndUploadsPassOnTheirSenderIdAndIdempotencyKey() throws Exception {
+    start(StoreKind.BLOB);
+    List<Write> seen = new CopyOnWriteArrayList<>();
+    node.store.verdict =
+        write -> {
+          seen.add(write);
+          return write.id() == 9 ? ApiFixture.refusal(Reason.ERASED, 1, false) : null;
+        };
+    Sender sender = Sender.newBuilder().setId(5).setResent(true).build();
+    Mutation keyed = put("a", 1).toBuilder().setIdempotencyKey("once").build();
+    var stream = writer.write();
+    stream.write(batch(3, List.of(keyed, put("b", 1))).toBuilder().setSender(sender).build());
+    finish(stream);
+    var stored = writer.upload();
+    stored.write(keyed.toBuilder().setSender(sender).setId(8).build());
+    assertThat(acceptedIds(finish(stored))).containsExactly(8L);
+    var refused = writer.upload();
+    refused.write(put("a", 1).toBuilder().setSender(sender).setId(9).build());
+    assertThat(finish(refused).getRejections(0).getId()).isEqualTo(9);
+
+    assertThat(seen).map(Write::sender).containsOnly(sender);
+    assertThat(seen)
+        .map(write -> write.id() + " " + write.idempotencyKey())
+        .containsExactly("3 once", "4 null", "8 once", "9 null");
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -236,6 +237,29 @@ class StoreRoutesTest {
     assertThat(call("POST", "/v1/accept-loss", OPERATOR).statusCode()).isEqualTo(409);
     assertThat(json(call("GET", "/v1/status", AUDITOR)).get("applied_offset").asLong())
         .isEqualTo(7);
+  }
+
+  @Test
+  void passesOnAnIdempotencyKeyAndRefusesABadOne() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    List<String> seen = new CopyOnWriteArrayList<>();
+    node.store.verdict =
+        write -> {
+          seen.add(write.idempotencyKey());
+          return null;
+        };
+    var row = request(ROWS + "/k", WRITER).header(WriteRoutes.GENERATION, "1");
+    String header = WriteRoutes.IDEMPOTENCY_KEY;
+
+    send(row.copy().header(header, "order 1").PUT(BodyPublishers.ofString("v")));
+    send(row.copy().header(header, "order 2").DELETE());
+    send(row.copy().DELETE());
+    assertThat(send(row.copy().header(header, "k".repeat(129)).DELETE()).statusCode())
+        .isEqualTo(400);
+    assertThat(send(row.copy().headers(header, "a", header, "b").DELETE()).statusCode())
+        .isEqualTo(400);
+
+    assertThat(seen).containsExactly("order 1", "order 2", null);
   }
 
   private void start(StoreKind kind) throws IOException {

@@ -113,7 +113,7 @@ class RecordCodecTest {
         IdempotencyKey key = random.nextBoolean() ? IdempotencyKey.of(subject, 2, "k" + i) : null;
         Stamp unsent = key == null ? null : new Stamp(null, 0, false, key);
         Stamp stamp = sender == null ? unsent : new Stamp(sender, firstId + i, i > 0, key);
-        long offset = log.size() + 1;
+        long offset = log.size() + 1L;
         Value value = new Value.InMemory(ByteString.copyFromUtf8("v".repeat(i)));
         log.add(
             switch (random.nextInt(4)) {
