@@ -20,6 +20,7 @@ public final class LogMarks {
   private final CompletableFuture<Optional<LogMark>> atStart = new CompletableFuture<>();
   private @Nullable Receipts receipts;
   private @Nullable LogMark newest;
+  private boolean lost;
 
   LogMarks(Loop loop) {
     this.loop = loop;
@@ -43,6 +44,16 @@ public final class LogMarks {
     return committed;
   }
 
+  /**
+   * Says that confirmed writes may be missing from now on, so that no later erasure claims that the
+   * subject had none. It completes at the commit.
+   */
+  public CompletableFuture<Void> recordLoss() {
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    atStart.thenRunAsync(() -> sendLoss(() -> committed.complete(null)), loop);
+    return committed;
+  }
+
   void begin(Receipts channel, NodeCustody record) {
     receipts = channel;
     atStart.complete(record.hasLog() ? Optional.of(record.getLog()) : Optional.empty());
@@ -53,6 +64,14 @@ public final class LogMarks {
     if (newest != null) {
       send(newest, () -> {});
     }
+    if (lost) {
+      sendLoss(() -> {});
+    }
+  }
+
+  private void sendLoss(Runnable then) {
+    lost = true;
+    requireNonNull(receipts).observe(Observation.newBuilder().setLossAccepted(true), then);
   }
 
   private void send(LogMark mark, Runnable then) {

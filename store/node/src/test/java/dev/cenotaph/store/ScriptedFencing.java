@@ -116,6 +116,11 @@ final class ScriptedFencing implements Fencing, Gate {
   }
 
   @Override
+  public CompletableFuture<Void> recordLoss() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public boolean cutOff() {
     return false;
   }

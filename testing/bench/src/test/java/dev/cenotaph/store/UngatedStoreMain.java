@@ -73,6 +73,11 @@ public final class UngatedStoreMain {
     }
 
     @Override
+    public CompletableFuture<Void> recordLoss() {
+      return real.recordLoss();
+    }
+
+    @Override
     public boolean cutOff() {
       return real.cutOff();
     }

@@ -41,7 +41,17 @@ class LostDiskTest extends SharedCluster {
     assertThat(said).contains("Kept the data of copy-0, through offset");
     cluster.processes.awaitReady("ledger-0");
     cluster.put("ledger-0", "kept", 1, "after").expect(200);
-    cluster.awaitComplete(erasure);
+    JsonNode disks = cluster.awaitComplete(erasure).get("written_off_disks");
+    assertThat(disks.findValuesAsText("node")).containsExactly("ledger-0");
+    assertThat(
+            cluster
+                .look("/v1/erasures/" + erasure + "/certificate")
+                .json()
+                .get("written_off_disks"))
+        .isEqualTo(disks);
+    // No store has this subject, but the lost disk may have had.
+    assertThat(cluster.awaitComplete(cluster.erase("lost")).get("nothing_found").asBoolean())
+        .isFalse();
     for (String node : List.of("ledger-0", "copy-0")) {
       cluster.awaitCount(node, "kept", 21);
       assertThat(cluster.firstCount(node, "gone")).isZero();

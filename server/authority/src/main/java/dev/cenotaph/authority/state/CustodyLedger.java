@@ -147,6 +147,7 @@ final class CustodyLedger {
         }
         next.setLog(seen.getLogReached());
       }
+      case LOSS_ACCEPTED -> noteLoss(node, next);
       case STOPPED ->
           next.setCleanStop(seen.getStopped().toBuilder().setIncarnation(node.incarnation()));
       case PURGE_STATUS -> next.setPurgeStatus(seen.getPurgeStatus());
@@ -173,7 +174,7 @@ final class CustodyLedger {
   }
 
   /** Only the first loss is kept, since any erasure that was open at a later one was open then. */
-  static void noteLoss(NodeState node, NodeCustody.Builder next) {
+  private static void noteLoss(NodeState node, NodeCustody.Builder next) {
     if (!next.hasConfirmedBeforeLoss()) {
       next.setConfirmedBeforeLoss(node.progress().toMessage());
     }

@@ -169,6 +169,16 @@ class EveryCopyTest extends CopiesFixture {
     assertThat(erasure(after).getNothingFound()).isFalse();
   }
 
+  @Test
+  void aLossThatOneCopyAcceptsCountsForItsShard() {
+    register(1, 3);
+    observe(1, Observation.newBuilder().setLossAccepted(true));
+    long id = erase();
+    confirm(0, 1, 2);
+
+    assertThat(erasure(id).getNothingFound()).isFalse();
+  }
+
   private static Observation.Builder logReached(long offset) {
     return Observation.newBuilder().setLogReached(LogMark.newBuilder().setOffset(offset));
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.TextSearch;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -73,6 +74,13 @@ record Requests(Router router, MeterRegistry meters) {
 
   CompletableFuture<Long> count(String subject) {
     return countEach(List.of(subject)).thenApply(counts -> counts[0]);
+  }
+
+  /** A count that only the primary answers, since any other copy may be behind, or empty. */
+  Read<Long> preview(String subject) {
+    Store copy = router.bySubject(subject);
+    List<Target> everyRow = List.of(new Target(subject, Long.MAX_VALUE));
+    return new Read<>(copy, (engine, filter) -> engine.verifier().count(everyRow)[0]);
   }
 
   CompletableFuture<long[]> countEach(List<String> subjects) {

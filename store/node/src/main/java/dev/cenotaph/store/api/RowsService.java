@@ -112,9 +112,13 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   @Override
   public void count(CountRequest request, StreamObserver<CountReply> client) {
     Callers.require(Role.values());
+    String subject = request.getSubject();
     answer(
         client,
-        reads.atGate(CallCosts.claim(), () -> requests.count(request.getSubject())),
+        reads.atGate(
+            CallCosts.claim(),
+            () ->
+                request.getPreview() ? requests.preview(subject).start() : requests.count(subject)),
         rows -> CountReply.newBuilder().setRows(rows).build());
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.LiveParticipant;
+import dev.cenotaph.participant.LogMarks;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -32,6 +33,9 @@ public interface Fencing extends LogRegistry, AutoCloseable {
 
   /** Completes once they include every erasure acknowledged before the call. */
   CompletableFuture<Tombstones> tombstones();
+
+  /** See {@link LogMarks#recordLoss}. */
+  CompletableFuture<Void> recordLoss();
 
   /** Lets the node serve. Until then only replays pass the gate. */
   void open();
@@ -69,6 +73,11 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public CompletableFuture<Void> recordLog(LogMark mark) {
         return live.participant().logMarks().record(mark);
+      }
+
+      @Override
+      public CompletableFuture<Void> recordLoss() {
+        return live.participant().logMarks().recordLoss();
       }
 
       @Override

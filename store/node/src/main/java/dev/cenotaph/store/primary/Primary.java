@@ -27,11 +27,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of a shard in a store that takes clients' writes, which it does while it leads. */
 public final class Primary implements NodeRole {
+  private static final long RECORD_LOSS_PATIENCE_S = 30;
+
   private final CopyContext context;
   private final WriteChecks checks;
   private final Survivors survivors = new Survivors();
@@ -136,9 +139,24 @@ public final class Primary implements NodeRole {
                 0,
                 null);
     if (!alone) {
+      recordLoss();
       current.log().acceptLoss();
     }
     return report;
+  }
+
+  /** A shard with one copy needs no such call, because the mark of its new log shows the loss. */
+  private void recordLoss() {
+    boolean recorded =
+        current
+            .store()
+            .fencing()
+            .recordLoss()
+            .thenApply(committed -> true)
+            .completeOnTimeout(false, RECORD_LOSS_PATIENCE_S, TimeUnit.SECONDS)
+            .join();
+    checkState(
+        recorded, "The authority has not recorded the loss, so the shard stays stopped. Ask again");
   }
 
   private RepairReport repair(RepairOptions options) throws IOException {

@@ -1,0 +1,130 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.CountRequest;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.store.data.Layout;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What operators and auditors see when the machine of a shard's primary is gone for good. */
+class LostCopyTest {
+  private static final StoreSpec LEDGER =
+      new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null).withCopies(3, 0);
+  private static final List<String> NODES = List.of("ledger-0", "ledger-1", "ledger-2");
+
+  private TestCluster cluster;
+
+  @Test
+  void itsDiskIsWaitedForUntilItIsWrittenOffAndNamedFromThenOn(@TempDir Path dir) throws Exception {
+    try (TestCluster up = TestCluster.up(dir, new Topology(3, List.of(LEDGER)))) {
+      cluster = up;
+      String lost = soon().until(this::primary, NODES::contains);
+      List<String> others = new ArrayList<>(NODES);
+      others.remove(lost);
+      for (String subject : List.of("ann", "bob")) {
+        for (String key : List.of("a", "b")) {
+          soon().until(() -> cluster.put(lost, subject, 1, key).status() == 200);
+        }
+        NODES.forEach(node -> cluster.awaitCount(node, subject, 2));
+      }
+      String before = cluster.erase("ann");
+      assertThat(cluster.awaitComplete(before).at("/stores/ledger/rows_removed").asInt())
+          .isEqualTo(2);
+      assertThat(exported("bob")).hasSize(2);
+      aFollowerGivesNoPreview(others.get(0));
+
+      cluster.node(lost).kill();
+      assertThat(exported("bob")).as("read during the takeover").hasSize(2);
+      String erasure = cluster.erase("bob");
+      soon().until(() -> cluster.erasure(erasure).get("pending_nodes").size() == 1);
+      assertThat(cli("status", "bob")).contains("Nodes yet to confirm: " + lost + ".");
+
+      cli("node", "write-off", lost, "--reason", "Fire", "--yes");
+      assertThat(cli("status", "bob"))
+          .contains("is complete", lost + " with shard 0 was written off");
+      assertThat(copies(erasure, "written_off")).containsExactly(lost);
+      assertThat(copies(erasure, "confirmed")).isEqualTo(others);
+
+      Layout folders = Layout.of(cluster.layout.config(lost));
+      for (Path folder : List.of(folders.data(), folders.log(), folders.backups())) {
+        FileTrees.delete(folder);
+      }
+      cluster.node(lost).start();
+      soon()
+          .until(
+              () -> {
+                assertThat(cluster.erasure(erasure).get("state").asText()).isEqualTo("complete");
+                return copies(erasure, "confirmed").size() == 3;
+              });
+      assertThat(copies(erasure, "written_off")).containsExactly(lost);
+      assertThat(cluster.erasure(erasure).get("written_off_disks").findValuesAsText("reason"))
+          .containsExactly("Fire");
+      cluster.processes.awaitReady(lost);
+      assertThat(cluster.firstCount(lost, "bob")).isZero();
+    }
+  }
+
+  private void aFollowerGivesNoPreview(String follower) throws IOException {
+    NodeConfig config = cluster.layout.config("authority-0");
+    ManagedChannel channel = Channels.peer(config, config.cluster().node(follower).rpc());
+    CountRequest request = CountRequest.newBuilder().setSubject("bob").setPreview(true).build();
+    try {
+      assertThatThrownBy(() -> RowsGrpc.newBlockingStub(channel).count(request))
+          .isInstanceOf(StatusRuntimeException.class)
+          .hasMessageContaining("primary");
+    } finally {
+      channel.shutdownNow();
+    }
+    assertThat(cluster.look("/v1/subjects/bob/preview").json().get("rows").asInt()).isEqualTo(2);
+  }
+
+  private String primary() {
+    return cluster.look("/v1/shards?store=ledger").items().get(0).get("primary").asText();
+  }
+
+  private List<String> exported(String subject) {
+    String path = TestCluster.path(subject) + "/export";
+    return cluster
+        .send("authority-0", cluster.tokens.operator(), "GET", path, "")
+        .expect(200)
+        .body()
+        .lines()
+        .toList();
+  }
+
+  /** The nodes that the certificate gives with a status. */
+  private List<String> copies(String erasure, String status) {
+    JsonNode certificate = cluster.look("/v1/erasures/" + erasure + "/certificate").json();
+    return certificate
+        .at("/stores/ledger/copies")
+        .valueStream()
+        .filter(copy -> copy.get("status").asText().equals(status))
+        .map(copy -> copy.get("node").asText())
+        .toList();
+  }
+
+  private String cli(String... words) throws IOException {
+    Path dir = cluster.layout.dir();
+    return Run.cenotaph(
+            dir, Stream.concat(Stream.of(words), Stream.of("--dir", dir.toString())).toList())
+        .expect(0);
+  }
+}
