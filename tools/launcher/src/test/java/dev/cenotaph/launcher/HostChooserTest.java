@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -96,6 +97,16 @@ class HostChooserTest {
             .map(store -> map.copiesOf(store.name(), 0).get(0))
             .toList();
     assertThat(most(primaries, this::host)).isEqualTo(4);
+  }
+
+  @Test
+  void theExamplesAreValid() {
+    Path examples = Path.of("../../examples/topologies");
+    assertThat(Topology.read(examples.resolve("one-machine.json")).places()).hasSize(7);
+    ClusterMap map =
+        TopologyFile.read(examples.resolve("three-zones.json"), file -> file.placement(NEW))
+            .after(NEW);
+    assertThat(map.nodesOf("ledger")).map(this::host).hasSize(6).doesNotHaveDuplicates();
   }
 
   @Test

@@ -86,17 +86,19 @@ final class ShardRoutes {
         "The name, kind and shards of %s are fixed",
         store);
     checkArgument(spec.copies() == StoreSpec.REPLICATED, "A store can only be raised to 3 copies");
+    int kept = Math.min(old.nodeCount(), spec.shards());
     checkArgument(
-        spec.nodeCount() >= spec.shards(),
-        "Each shard's present copy stays on its node, so %s needs at least %s nodes",
+        Math.min(spec.nodeCount(), spec.shards()) == kept,
+        "Each shard's present copy stays on its node, so %s needs %s %s nodes",
         store,
-        spec.shards());
+        kept == spec.shards() ? "at least" : "exactly",
+        kept);
     // The nodes that it has keep their addresses and tokens, whatever the request says of them.
-    List<NodeSpec> added = join.nodes().subList(spec.shards(), spec.nodeCount());
-    List<Token> tokens = join.tokens().subList(spec.shards(), spec.nodeCount());
+    List<NodeSpec> added = join.nodes().subList(kept, spec.nodeCount());
+    List<Token> tokens = join.tokens().subList(kept, spec.nodeCount());
     StoreRoutes.checkReachable(config, added);
     List<NodeSpec> nodes =
-        Stream.of(known.authority(), known.nodesOf(store).subList(0, spec.shards()), added)
+        Stream.of(known.authority(), known.nodesOf(store).subList(0, kept), added)
             .flatMap(List::stream)
             .toList();
     Newcomer newcomer =

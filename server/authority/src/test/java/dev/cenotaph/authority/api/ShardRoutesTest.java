@@ -60,17 +60,29 @@ class ShardRoutesTest extends ApiTest {
     assertThat(api.get("/v1/shards?store=ledger").json().findValues("node")).hasSize(1);
   }
 
+  @Test
+  void aStoreWithFewerNodesThanShardsIsRaisedOnThoseNodes() throws Exception {
+    var packed = new StoreSpec("packed", StoreKind.BLOB, 6, null).withCopies(1, 3);
+    assertThat(post("/v1/stores", packed, "token").status()).isLessThan(300);
+
+    assertThat(raise(packed.withCopies(3, 6), "token").status()).isEqualTo(400);
+    assertThat(raise(packed.withCopies(3, 3), "token").json().findValues("node")).hasSize(18);
+  }
+
   private ApiFixture.Answer raise(StoreSpec spec, String token) throws Exception {
+    return post("/v1/stores/" + spec.name() + "/copies", spec, token);
+  }
+
+  private ApiFixture.Answer post(String path, StoreSpec spec, String token) throws Exception {
     List<NodeSpec> nodes = new ArrayList<>();
     List<Grant> grants = new ArrayList<>();
     for (int i = 0; i < spec.nodeCount(); i++) {
       String name = spec.nodeName(i);
       String address = "127.0.0.1:" + api.storeServers.get("ledger").getPort();
-      nodes.add(new NodeSpec(name, "ledger", i, "http://" + address, address, List.of(), "", ""));
+      nodes.add(
+          new NodeSpec(name, spec.name(), i, "http://" + address, address, List.of(), "", ""));
       grants.add(Grant.of(name, Role.NODE, token + i));
     }
-    return api.post(
-        "/v1/stores/ledger/copies",
-        Json.MAPPER.writeValueAsString(new StoreJoin(spec, nodes, grants)));
+    return api.post(path, Json.MAPPER.writeValueAsString(new StoreJoin(spec, nodes, grants)));
   }
 }
