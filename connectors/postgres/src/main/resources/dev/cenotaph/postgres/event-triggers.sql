@@ -10,6 +10,13 @@ DECLARE
 BEGIN
   IF current_setting('cenotaph.changing', true) = 'on' THEN
     RETURN;
+  ELSIF TG_EVENT = 'sql_drop' THEN
+    -- Apps may drop temporary tables all the time, so only a cascade that reaches the fence costs anything.
+    IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
+        WHERE object_type IN ('policy', 'trigger') AND address_names[3] ~ '^(cenotaph_|aaa_cen|zzz_cen)') THEN
+      PERFORM cenotaph_private.repair_all();
+    END IF;
+    RETURN;
   ELSIF TG_EVENT = 'ddl_command_start' THEN
     -- Turning it on again for these only repairs the fence.
     PERFORM set_config('cenotaph.unsecured', ARRAY(SELECT c.oid FROM cenotaph.member
@@ -49,14 +56,17 @@ SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   DROP EVENT TRIGGER IF EXISTS cenotaph;
   DROP EVENT TRIGGER IF EXISTS cenotaph_start;
+  DROP EVENT TRIGGER IF EXISTS cenotaph_drop;
+  CREATE EVENT TRIGGER cenotaph_drop ON sql_drop WHEN TAG IN ('DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA')
+  EXECUTE FUNCTION cenotaph_private.follow_ddl();
   CREATE EVENT TRIGGER cenotaph_start ON ddl_command_start
-  WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',
-    'DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA')
+  WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
   CREATE EVENT TRIGGER cenotaph ON ddl_command_end
   WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',
-    'DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA', 'CREATE TABLE', 'CREATE SCHEMA', 'CREATE POLICY')
+    'CREATE TABLE', 'CREATE SCHEMA', 'CREATE POLICY')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
+  ALTER EVENT TRIGGER cenotaph_drop ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph_start ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;
 END $$;

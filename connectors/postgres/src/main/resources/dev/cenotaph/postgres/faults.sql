@@ -94,7 +94,7 @@ FROM door WHERE EXISTS (
 UNION ALL
 SELECT 'cenotaph', 'has a disabled event trigger, which must fence new partitions; '
   'have an administrator run SELECT cenotaph.watch_ddl()', false
-WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cenotaph', 'cenotaph_start')
+WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cenotaph', 'cenotaph_start', 'cenotaph_drop')
   AND evtenabled NOT IN ('A', 'O'))
 UNION ALL
 SELECT DISTINCT relation::text, 'shows erased rows, because its owner bypasses row-level security; '

@@ -108,7 +108,7 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
   RETURN false;
 END $$;
 
--- For the agent, which cannot know what was written since the damage. Returns the repaired tables.
+-- For a caller that cannot know what was written since the damage. Returns the repaired tables.
 CREATE OR REPLACE FUNCTION cenotaph_private.repair_all() RETURNS SETOF regclass LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -20,7 +20,8 @@ FROM pg_constraint k JOIN member m ON m.oid = k.confrelid
 WHERE k.contype = 'f' AND k.conparentid = 0 AND NOT EXISTS (
   SELECT FROM pg_index WHERE indrelid = k.conrelid AND indkey[0] = ANY (k.conkey) AND indisvalid)
 UNION ALL
-SELECT 'cenotaph', 'has no event trigger, so ENABLE ROW LEVEL SECURITY takes effect only with a policy; '
+SELECT 'cenotaph', 'has no event trigger, so a damaged fence stays open for up to a second, and '
+  'ENABLE ROW LEVEL SECURITY takes effect only with a policy; '
   'have an administrator run SELECT cenotaph.watch_ddl()'
 WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph')
 UNION ALL

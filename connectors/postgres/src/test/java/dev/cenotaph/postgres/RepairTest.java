@@ -50,7 +50,7 @@ class RepairTest extends AttachedBank {
 
   @Test
   void withoutItTheAgentRepairsTheFenceAndHasEveryErasureVerifiedAgain() throws Exception {
-    server.sql("DROP EVENT TRIGGER cenotaph; DROP EVENT TRIGGER cenotaph_start");
+    server.sql("DROP EVENT TRIGGER cenotaph, cenotaph_start, cenotaph_drop");
     fence("ann", 2);
 
     for (String damage : Stream.concat(DAMAGE.stream(), UNSECURING.stream()).toList()) {
