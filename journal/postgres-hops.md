@@ -74,3 +74,23 @@ The sweep is still slower than the first release's. The statement log shows 1.3 
 for; 1.4 s of parsing and planning, against 0.2 s; 0.8 s for the survey before each batch; and 0.75 s for the last check, against
 0.1 s. About 3 s between statements is unexplained. Through two joins, 1M rows took 2.8 s to lock and 3.4 s to delete, since each
 row's owners are looked up again. That case was not measured after these changes.
+
+## The unexplained seconds
+
+The statement log showed each of the sweeper's statements being prepared again in every batch. The JDBC driver throws its prepared statements
+away when it sees `SET search_path`, and a batch ran that twice. `set_config` has the same effect on the server and none on the driver. The
+survey before each batch also took three transactions and read the catalogue's version twice, and now does each once.
+
+These runs erased 2M rows by a subject column, with no other writers. Wall times include about 2 s for the command to start.
+
+| | Runs | Load average | Wall, s | `DELETE`, s, last run |
+|---|---|---|---|---|
+| First release | 8 | 38 to 79 | 11.3 to 12.9 | 7.1 to 7.5 |
+| Before, with a third read of the version | 2 | 38 to 45 | 14.7 to 15.7 | 6.5 |
+| After, with the statement log on | 3 | 26 to 33 | 14.9 to 16.0 | 7.5 |
+| After | 3 | 37 to 44 | 13.3 to 15.4 | 7.4 |
+
+Reading the version fell from 620 to 257 ms, but the gain in wall time is within the noise. The `DELETE` costs what it did in the first
+release. Of the 2 to 3 s that remain, 1.0 to 1.6 s are the counts, chiefly that of the rows left, which keeps the certificate's total exact
+through a crash. The rest is the checks around each of the 122 batches. Larger batches would spread those, but every other erasure waits
+for a batch, so we did not try them.

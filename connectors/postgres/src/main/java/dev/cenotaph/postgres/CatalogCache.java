@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What was read from the catalogue, for as long as that does not change. Any thread may call. */
@@ -14,9 +15,9 @@ final class CatalogCache<T> {
 
   T get(Sql sql, Sql.Work<T> read) throws SQLException, IOException {
     String version = version(sql);
-    Entry<T> known = entry;
-    if (known != null && known.version.equals(version)) {
-      return known.value;
+    Optional<T> known = at(version);
+    if (known.isPresent()) {
+      return known.get();
     }
     T value = read.run(sql);
     // Each statement has its own snapshot, so a value read during a change belongs to no version.
@@ -24,7 +25,14 @@ final class CatalogCache<T> {
     return value;
   }
 
-  private static String version(Sql sql) throws SQLException {
+  /** What was read at this version, if that is the last that was read. */
+  Optional<T> at(String version) {
+    return Optional.ofNullable(entry)
+        .filter(known -> known.version.equals(version))
+        .map(Entry::value);
+  }
+
+  static String version(Sql sql) throws SQLException {
     return sql.texts(VERSION).get(0);
   }
 }

@@ -134,7 +134,7 @@ final class Schema {
    * locks keep both from changing for the tables that it has touched.
    */
   void requireCurrent(Sql sql) throws SQLException {
-    sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
+    sql.searchPath("pg_catalog, pg_temp");
     if (differsFrom(read(sql))) {
       throw new SQLException("The tables changed during the sweep");
     }

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /** One connection, which is never opened again. Threads take turns at its transactions. */
@@ -105,6 +106,16 @@ final class Sql implements Closeable {
    */
   void followIndexes() throws SQLException {
     script("SET LOCAL enable_seqscan = off; SET LOCAL enable_mergejoin = off");
+  }
+
+  /**
+   * For the rest of the transaction; null gives the role's own. At a SET of the search path, the
+   * driver would throw away every statement that it has prepared.
+   */
+  void searchPath(@Nullable String path) throws SQLException {
+    run(
+        "SELECT pg_catalog.set_config('search_path', ?::pg_catalog.text, true)",
+        new Object[] {path});
   }
 
   /** Undoes part of {@link #followIndexes}. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,10 @@ final class Surveyor {
   }
 
   Survey survey() throws IOException {
+    Optional<Survey> unchanged = link.transaction(this::ifUnchanged);
+    if (unchanged.isPresent()) {
+      return unchanged.get();
+    }
     follow(mended, "SELECT cenotaph_private.mend()");
     for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
       LOG.warn("The fence of {} was broken, and has been repaired", table);
@@ -60,7 +65,17 @@ final class Surveyor {
           }
           return true;
         });
-    return link.transaction(this::survey);
+    return link.transaction(sql -> complete(sql, catalog.get(sql, this::tablesAndFaults)));
+  }
+
+  /** A survey precedes each batch of a sweep, so the usual one reads the catalogue only once. */
+  private Optional<Survey> ifUnchanged(Sql sql) throws SQLException {
+    String version = CatalogCache.version(sql);
+    Optional<Survey> known = catalog.at(version);
+    boolean followed = mended.at(version).isPresent() && repaired.at(version).isPresent();
+    return known.isPresent() && followed && !sql.holds("SELECT EXISTS (TABLE cenotaph.taken_in)")
+        ? Optional.of(complete(sql, known.get()))
+        : Optional.empty();
   }
 
   /** Runs a query if the catalogue has changed. What it cannot yet do shows as a fault. */
@@ -73,8 +88,8 @@ final class Surveyor {
     }
   }
 
-  private Survey survey(Sql sql) throws SQLException, IOException {
-    Survey.Builder survey = catalog.get(sql, this::tablesAndFaults).toBuilder();
+  private Survey complete(Sql sql, Survey fromCatalog) throws SQLException {
+    Survey.Builder survey = fromCatalog.toBuilder();
     for (var table : unnameable.tables().entrySet()) {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table.getKey(), table.getValue(), false));

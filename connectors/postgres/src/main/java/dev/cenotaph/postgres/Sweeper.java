@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Sweeper {
   /** What the team's own triggers expect. The agent still bypasses row-level security. */
   private static final String SWEEPING =
-      "SET LOCAL cenotaph.sweeping = on; SET LOCAL row_security = on; SET LOCAL search_path TO DEFAULT";
+      "SET LOCAL cenotaph.sweeping = on; SET LOCAL row_security = on";
 
   /** A row that someone else has locked waits for the next try, so that other subjects need not. */
   private static final String LOCK =
@@ -84,6 +84,7 @@ final class Sweeper {
    */
   Map<Target, Long> sweep() throws SQLException {
     sql.script(SWEEPING);
+    sql.searchPath(null);
     for (PersonalTable table : schema.tables) {
       if (table.anonymizes() || table.links.size() > 1) {
         for (Link link : table.links) {
