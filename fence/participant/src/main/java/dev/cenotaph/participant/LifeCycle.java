@@ -54,7 +54,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private final Settings settings;
   private final Environment env;
   private final @Nullable Custody custody;
-  private final long diskId;
+  private final DiskIdentity disk;
   private @Nullable Saga saga;
   private volatile @Nullable Maintenance maintenance;
   private volatile @Nullable String misconfiguration;
@@ -69,7 +69,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     this.settings = settings;
     this.env = env;
     custody = storage.custody();
-    diskId = storage.diskId();
+    disk = storage.disk();
     parts = new Wiring(identity, settings, env, storage, this);
   }
 
@@ -277,7 +277,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         .setNode(identity.node())
         .setShards(identity.store().shards())
         .setShard(identity.shard())
-        .setDiskId(diskId)
+        .setDiskId(disk.id())
+        .setWipedDiskId(disk.wipedId())
         .setBootId(parts.bootId);
   }
 

@@ -33,8 +33,6 @@ public final class LiveParticipant implements AutoCloseable {
    * @param fenceFolder for the node's copy of the fence log
    * @param spoolFolder for audit events not yet shipped; a restore must leave it alone
    * @param custody null for a store that is neither patrolled nor purged
-   * @param diskId drawn when the copy's folders were first used, so that the authority can tell a
-   *     new disk from the old one; 0 for a store that has no disk of its own
    */
   public record Store(
       Engine engine,
@@ -43,7 +41,7 @@ public final class LiveParticipant implements AutoCloseable {
       Path fenceFolder,
       Path spoolFolder,
       @Nullable Custody custody,
-      long diskId) {
+      DiskIdentity disk) {
     public Store(
         Engine engine,
         Verifier verifier,
@@ -51,7 +49,7 @@ public final class LiveParticipant implements AutoCloseable {
         Path fenceFolder,
         Path spoolFolder,
         @Nullable Custody custody) {
-      this(engine, verifier, engineLoop, fenceFolder, spoolFolder, custody, 0);
+      this(engine, verifier, engineLoop, fenceFolder, spoolFolder, custody, DiskIdentity.NONE);
     }
 
     public Store(
@@ -106,8 +104,7 @@ public final class LiveParticipant implements AutoCloseable {
             new SecureRandom(),
             metrics,
             sharedSpool);
-    var storage =
-        new Participant.Storage(store.engine, store.verifier, store.custody, store.diskId);
+    var storage = new Participant.Storage(store.engine, store.verifier, store.custody, store.disk);
     participant =
         standby
             ? Participant.standBy(identity, Settings.DEFAULT, env, storage)

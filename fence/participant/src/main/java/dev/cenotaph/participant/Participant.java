@@ -31,12 +31,11 @@ public final class Participant {
   /**
    * How the node reaches a store's rows. A store with no custody is never patrolled, and never
    * shown as purged.
-   *
-   * @param diskId as in {@link LiveParticipant.Store}
    */
-  public record Storage(Engine engine, Verifier verifier, @Nullable Custody custody, long diskId) {
+  public record Storage(
+      Engine engine, Verifier verifier, @Nullable Custody custody, DiskIdentity disk) {
     public Storage(Engine engine, Verifier verifier, @Nullable Custody custody) {
-      this(engine, verifier, custody, 0);
+      this(engine, verifier, custody, DiskIdentity.NONE);
     }
   }
 

@@ -10,7 +10,6 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
-import dev.cenotaph.store.data.DiskId;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
@@ -116,7 +115,6 @@ public final class StoreNode implements NodeCopies, Closeable {
             config,
             identity,
             layout,
-            DiskId.of(layout),
             peers,
             tuning,
             fencing,

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
@@ -23,8 +24,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -194,14 +197,25 @@ public final class Backups implements BackupCatalog {
     }
   }
 
-  /** Deletes all that are not set aside, for a copy that is rebuilt. On the thread that prunes. */
-  public void dropRestorable() throws IOException {
-    synchronized (this) {
-      List<Backup> dropped = restorable();
-      oldestFirst.removeAll(dropped);
-      leaving.addAll(dropped);
+  /** Deletes these, waiting for any that is being read. On the thread that prunes. */
+  public void drop(List<Backup> dropped) throws IOException {
+    while (leave(dropped)) {
+      prune();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
-    prune();
+  }
+
+  /** Says whether any is still on the disk. A scrub may be replacing one, which waits for that. */
+  private synchronized boolean leave(List<Backup> dropped) {
+    Set<Path> folders = dropped.stream().map(Backup::folder).collect(Collectors.toSet());
+    for (Backup backup : all()) {
+      if (folders.contains(backup.folder()) && !pinned.contains(backup)) {
+        oldestFirst.remove(backup);
+        leaving.add(backup);
+      }
+    }
+    return Stream.concat(leaving.stream(), oldestFirst.stream())
+        .anyMatch(backup -> folders.contains(backup.folder()));
   }
 
   private static void markAside(Path folder) throws IOException {

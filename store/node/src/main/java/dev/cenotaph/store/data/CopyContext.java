@@ -16,7 +16,6 @@ import java.util.function.LongConsumer;
  * What one copy keeps for as long as its node's process runs, whatever becomes of its data folder.
  *
  * @param identity its store's number of copies may be out of date. The shard's state has the truth.
- * @param diskId see {@link DiskId}
  * @param peers shared by the node's copies
  * @param warnings what the copy wants alerts raised for
  * @param upkeep the one thread that takes the copy's backups, trims its log and replaces its data
@@ -25,7 +24,6 @@ public record CopyContext(
     NodeConfig config,
     Identity identity,
     Layout layout,
-    long diskId,
     Peers peers,
     Tuning tuning,
     Fencing.Starter fencing,

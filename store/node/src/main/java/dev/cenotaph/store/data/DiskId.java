@@ -1,6 +1,7 @@
 package dev.cenotaph.store.data;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.participant.DiskIdentity;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.security.SecureRandom;
  * A random number in a copy's log folder, by which the authority tells a new disk from an old one.
  * A restore leaves it alone.
  */
-public record DiskId(int format, long id) {
+public record DiskId(int format, long id, long wipedId) {
   private static final int FORMAT = 1;
 
   public DiskId {
@@ -20,12 +21,25 @@ public record DiskId(int format, long id) {
   }
 
   /** Draws one if the folder, which must exist, has none. It is never 0. */
-  public static long of(Layout layout) throws IOException {
-    Path file = layout.log().resolve("disk.json");
-    if (!Files.exists(file)) {
-      var drawn = new DiskId(FORMAT, new SecureRandom().nextLong(1, Long.MAX_VALUE));
-      DurableFiles.replace(file, Json.MAPPER.writeValueAsBytes(drawn));
+  public static DiskIdentity of(Layout layout) throws IOException {
+    if (!Files.exists(file(layout))) {
+      draw(layout, 0);
     }
-    return Json.read(file, DiskId.class).id();
+    DiskId kept = Json.read(file(layout), DiskId.class);
+    return new DiskIdentity(kept.id(), kept.wipedId());
+  }
+
+  /** Says that every file that held a row has been deleted. */
+  public static void wiped(Layout layout) throws IOException {
+    draw(layout, of(layout).id());
+  }
+
+  private static void draw(Layout layout, long wipedId) throws IOException {
+    var drawn = new DiskId(FORMAT, new SecureRandom().nextLong(1, Long.MAX_VALUE), wipedId);
+    DurableFiles.replace(file(layout), Json.MAPPER.writeValueAsBytes(drawn));
+  }
+
+  private static Path file(Layout layout) {
+    return layout.log().resolve("disk.json");
   }
 }

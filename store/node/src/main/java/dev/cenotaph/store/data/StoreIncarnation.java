@@ -97,7 +97,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     layout.fences(),
                     layout.auditSpool(),
                     custody,
-                    context.diskId()));
+                    DiskId.of(layout)));
     replayer = new Replayer(fencing.gate(), applier, context.counts(), marker.offset());
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
@@ -30,10 +31,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A copy of a shard in a store that takes clients' writes, which it does while it leads. */
 public final class Primary implements NodeRole {
   private static final long RECORD_LOSS_PATIENCE_S = 30;
+  private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
 
   private final CopyContext context;
   private final WriteChecks checks;
@@ -175,8 +179,11 @@ public final class Primary implements NodeRole {
   @Override
   public void maintain() throws IOException {
     Lineage seeded = current.reseed().ready();
-    if (seeded != null) {
-      swapInSeed(seeded);
+    if (current.isObsolete()) {
+      LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
+      reopenAfter(() -> PrimaryFiles.wipe(context));
+    } else if (seeded != null) {
+      reopenAfter(() -> Reseed.swapIn(context, seeded));
     }
     WriteLog log = current.log().log();
     StoreIncarnation store = current.store();
@@ -192,10 +199,10 @@ public final class Primary implements NodeRole {
     }
   }
 
-  private void swapInSeed(Lineage primary) {
+  private void reopenAfter(Io.Action change) {
     try {
       current.close();
-      Reseed.swapIn(context, primary);
+      change.run();
       current = new PrimaryIncarnation(context);
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot replace the data folder", e);

@@ -9,6 +9,8 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DiskId;
+import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.InboundFiles;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
@@ -34,13 +36,27 @@ record PrimaryFiles(CopyContext context, CopyLog copyLog) implements InboundFile
     }
     context.staging().purge(tombstones, throttle);
     log.purge(through, tombstones, throttle);
+    deleteLostLogs(context);
+    mark().write(swept);
+  }
+
+  /** Deletes every file of a closed copy that holds a row, and then gives its disk a new id. */
+  static void wipe(CopyContext context) throws IOException {
+    Folders.retire(context.layout().writes());
+    deleteLostLogs(context);
+    context.backups().drop(context.backups().all());
+    context.data().prepare();
+    context.data().swapIn();
+    DiskId.wiped(context.layout());
+  }
+
+  private static void deleteLostLogs(CopyContext context) throws IOException {
     for (Path folder : MoreFiles.listFiles(context.layout().log())) {
       if (folder.getFileName().toString().startsWith(Repair.LOST_PREFIX)) {
         FileTrees.delete(folder);
       }
     }
     DurableFiles.sync(context.layout().log());
-    mark().write(swept);
   }
 
   @Override

@@ -133,11 +133,11 @@ final class Reseed implements AutoCloseable {
       }
     }
     Folders.retire(context.layout().writes());
-    // The new log does not reach back to any of them.
     context
         .backups()
         .setAside(backup -> backup.marker().offset() > 0 && !primary.includes(backup.marker()));
-    context.backups().dropRestorable();
+    // The new log does not reach back to the rest.
+    context.backups().drop(context.backups().restorable());
     context.data().swapIn();
     long end = context.data().marker().offset();
     Lineage lineage = primary.until(end);
