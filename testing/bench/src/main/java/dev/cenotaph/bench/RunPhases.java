@@ -1,6 +1,7 @@
 package dev.cenotaph.bench;
 
 import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
+import static java.util.stream.Collectors.joining;
 
 import dev.cenotaph.bench.check.Findings;
 import dev.cenotaph.bench.faults.Faults;
@@ -231,14 +232,15 @@ final class RunPhases {
     long perS = (accepted - lastAccepted) * US_PER_S / Math.max(1, nowUs - lastStatusUs);
     lastAccepted = accepted;
     lastStatusUs = nowUs;
-    return "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending"
+    return "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending%s"
         .formatted(
             (nowUs - run.clock.atUs(0)) / US_PER_S,
             perS,
             run.meters.retries.sum(),
             run.meters.refused.sum(),
             erasures.completed(),
-            erasures.pending());
+            erasures.pending(),
+            replicas.stream().flatMap(replica -> replica.delay().stream()).collect(joining()));
   }
 
   private static Duration ownCpu() {

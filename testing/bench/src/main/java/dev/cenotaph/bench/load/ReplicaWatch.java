@@ -1,10 +1,14 @@
 package dev.cenotaph.bench.load;
 
+import static dev.cenotaph.bench.history.Event.NEVER;
+import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
+
 import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 public final class ReplicaWatch {
   private static final long SAMPLE_GAP_US = 100_000;
   private static final long SHORTEST_POLL_GAP_US = 1_000;
+  private static final long NOTABLE_LAG_S = 5;
   private static final int POLLS_PER_WAIT = 8;
   private static final long LONGEST_LAG_US = 5 * Tasks.PATIENCE.toNanos() / 1000;
 
@@ -23,6 +28,7 @@ public final class ReplicaWatch {
   private final Shard shard;
   private final int store;
   private final int subject;
+  private volatile long waitingSinceUs = NEVER;
 
   private ReplicaWatch(Run run, Clients clients, Writer writer, Shard shard) {
     this.run = run;
@@ -72,6 +78,14 @@ public final class ReplicaWatch {
     throw new IllegalStateException("The primary of " + name() + " takes no writes");
   }
 
+  /** For the progress line, since a replica that is far behind holds up the end of the run. */
+  public Optional<String> delay() {
+    long waitedS = (run.clock.nowUs() - waitingSinceUs) / US_PER_S;
+    return waitedS < NOTABLE_LAG_S
+        ? Optional.empty()
+        : Optional.of("; %s is %d s behind".formatted(name(), waitedS));
+  }
+
   private CompletableFuture<Boolean> write(Draft marker) {
     CompletableFuture<Boolean> accepted = new CompletableFuture<>();
     writer.send(
@@ -86,6 +100,7 @@ public final class ReplicaWatch {
   /** How long the marker took to show. A wait that a fault cuts into ends when the node is back. */
   private long awaitMarker(Draft marker) throws InterruptedException {
     long fromUs = run.clock.nowUs();
+    waitingSinceUs = fromUs;
     while (!run.tasks.await(shows(marker))) {
       long waitedUs = run.clock.nowUs() - fromUs;
       if (waitedUs > LONGEST_LAG_US
@@ -96,6 +111,7 @@ public final class ReplicaWatch {
           Math.min(SAMPLE_GAP_US, Math.max(SHORTEST_POLL_GAP_US, waitedUs / POLLS_PER_WAIT));
       run.clock.sleepUntil(run.clock.nowUs() + gapUs);
     }
+    waitingSinceUs = NEVER;
     return run.clock.nowUs() - fromUs;
   }
 
