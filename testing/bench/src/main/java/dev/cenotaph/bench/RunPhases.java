@@ -210,6 +210,7 @@ final class RunPhases {
     report.addProbes(run);
     report.put("jobs_done", run.meters.jobsDone.sum());
     report.put("jobs_left", scan.jobs());
+    report.put("jobs_unacknowledged", run.meters.jobsUnacknowledged.sum());
     report.put("refused_writes", run.meters.refused.sum());
     report.put("audit_events", audit.clientEvents());
     report.put("replay_audit_events", audit.replayEvents());

@@ -115,6 +115,7 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
 
   @Override
   public void finished(Job job, Job.Result result) {
+    run.meters.jobsUnacknowledged.add(result == Job.Result.FAILED ? 0 : 1);
     int subject = run.names.subjectNumber(job.subject());
     if (result == Job.Result.DONE && subject != Names.FOREIGN) {
       int digest = Values.digest(job.value().asReadOnlyByteBuffer());
@@ -126,6 +127,7 @@ public final class WorkerTraffic implements WorkerListener, Workers.Handler {
 
   @Override
   public void acknowledged(Job job) {
+    run.meters.jobsUnacknowledged.decrement();
     int subject = run.names.subjectNumber(job.subject());
     if (subject != Names.FOREIGN) {
       long key = Names.keyNumber(job.key());

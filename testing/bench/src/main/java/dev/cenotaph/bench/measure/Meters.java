@@ -42,6 +42,10 @@ public final class Meters {
   public final LongAdder exportsAnswered = new LongAdder();
   public final LongAdder partialsSeen = new LongAdder();
   public final LongAdder purgesSeen = new LongAdder();
+
+  /** Jobs that the workers have finished, less those that their queues have confirmed. */
+  public final LongAdder jobsUnacknowledged = new LongAdder();
+
   public final LongAdder readBacks = new LongAdder();
 
   /** The writes to some shards that were due from one time until the window is closed. */
