@@ -17,7 +17,7 @@ public final class StoredWrites {
    * @param keys how many idempotency keys, at least
    */
   public record Bounds(long senderBytes, int idsPerSender, int keys) {
-    /** About 50,000 senders in 8 MiB. The keys take about 16 MiB if they are all in use. */
+    /** About 50,000 senders in 8 MiB. The keys take about 21 MiB if they are all in use. */
     public static final Bounds DEFAULT = new Bounds(8 << 20, 1 << 23, 250_000);
   }
 
