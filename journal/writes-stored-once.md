@@ -92,3 +92,9 @@ Deliveries are still not logged, as that would add a record to every job. Each c
 Reading the queue as a follower showed two costs that a primary does not have. Neither was measured. An ack for a job with no lease
 wrote out the engine's batch, and every ack on a follower is such a one. And only takes moved the mark below which there is no job, so
 a new primary's first take would have passed the tombstone of every finished job. Now acks move it too.
+
+## On a running cluster
+
+One queue with three copies, on one busy machine. The Java client sent 120,000 jobs while the primary was frozen and woken, and its
+successor killed. All were accepted, and the queue held 120,000. Over HTTP, four keyed writes were repeated after each of four takeovers,
+and added no job. Each new primary handed out the three taken jobs, and neither the finished one nor the dead letter.

@@ -1,11 +1,13 @@
 package dev.cenotaph.engines;
 
+import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * write has had a stamp has no such file. One thread at a time may call the methods that write.
  */
 final class StampFile {
+  private static final String NAME = "stamps";
   private static final int VERSION = 1;
   private static final StoredWrites.Bounds BOUNDS = StoredWrites.Bounds.DEFAULT;
 
@@ -61,6 +64,10 @@ final class StampFile {
     synchronized (this) {
       table.purge(tombstones);
     }
+    // A crash during the first save leaves a draft that no later save need replace.
+    if (Files.deleteIfExists(folder.resolve(NAME + ".new"))) {
+      DurableFiles.sync(folder);
+    }
     StoredWrites saved = read();
     if (saved != null && saved.purge(tombstones)) {
       write(saved, folder);
@@ -81,6 +88,6 @@ final class StampFile {
   }
 
   private static RecordCell cell(Path folder) {
-    return new RecordCell(folder, "stamps", VERSION);
+    return new RecordCell(folder, NAME, VERSION);
   }
 }
