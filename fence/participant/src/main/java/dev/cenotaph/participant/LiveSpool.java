@@ -25,7 +25,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * A node's audit spool, with a thread and connections of its own. It outlives the participants that
@@ -44,8 +43,6 @@ public final class LiveSpool implements AutoCloseable {
    * the spool.
    */
   private static final long PATIENCE_S = 3;
-
-  private static final long SAVE_DEADLINE_S = 60;
 
   private final Spool spool;
   private final ThreadLoop loop;
@@ -129,12 +126,10 @@ public final class LiveSpool implements AutoCloseable {
         () -> saved.complete(shipper.emptied().copy()),
         saved::completeExceptionally);
     try {
-      saved
-          .get(SAVE_DEADLINE_S, TimeUnit.SECONDS)
-          .completeOnTimeout(null, PATIENCE_S, TimeUnit.SECONDS)
-          .get();
+      // The save has no deadline, which a pause of the process would use up.
+      saved.get().completeOnTimeout(null, PATIENCE_S, TimeUnit.SECONDS).get();
       return true;
-    } catch (ExecutionException | TimeoutException e) {
+    } catch (ExecutionException e) {
       throw new IOException("Cannot write to the audit spool", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -38,7 +38,8 @@ public final class Replica implements NodeRole {
   private final ServedMark served;
   private volatile ReplicaIncarnation current;
   private volatile long ledSinceNanos = System.nanoTime();
-  private long followedNanos = System.nanoTime();
+  private boolean hindered;
+  private long hinderedSinceNanos;
 
   public Replica(CopyContext context) throws IOException {
     this.context = context;
@@ -124,10 +125,13 @@ public final class Replica implements NodeRole {
       ledSinceNanos = now;
     }
     String obstacle = obstacle(current);
+    if (!hindered) {
+      hinderedSinceNanos = now;
+    }
+    hindered = obstacle != null;
     if (obstacle == null) {
-      followedNanos = now;
       context.warnings().set(List.of());
-    } else if (now - followedNanos >= context.tuning().replicaPatience().toNanos()
+    } else if (now - hinderedSinceNanos >= context.tuning().replicaPatience().toNanos()
         && !current.link().seeding()) {
       StoreFault.Builder fault = StoreFault.newBuilder().setKind(StoreFault.Kind.NOT_FOLLOWING);
       fault
