@@ -988,11 +988,12 @@ paths:
         "405": {$ref: "#/components/responses/Problem", description: This is a replica}
         "409": {$ref: "#/components/responses/Problem", description: "Refused and audited; reason says why"}
         "413": {$ref: "#/components/responses/Problem", description: The value is too large}
-        "421": {$ref: "#/components/responses/Problem", description: The wrong shard}
+        "421": {$ref: "#/components/responses/Problem", description: "Not stored. This node is not the shard's primary, has lost its log or is stopping"}
         "429": {$ref: "#/components/responses/Problem", description: Overloaded}
         "503":
           $ref: "#/components/responses/Problem"
-          description: "Refused as unverified or audit_pending; retry. With the reason stopping, the outcome is unknown."
+          description: "Refused as unverified or audit_pending; retry"
+        "504": {$ref: "#/components/responses/Problem", description: "It may be stored. The node stopped, or ceased to be the primary, meanwhile"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteRow
@@ -1013,11 +1014,12 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}
         "405": {$ref: "#/components/responses/Problem", description: This is a replica}
         "409": {$ref: "#/components/responses/Problem", description: "Refused and audited; reason says why"}
-        "421": {$ref: "#/components/responses/Problem", description: The wrong shard}
+        "421": {$ref: "#/components/responses/Problem", description: "Not stored. This node is not the shard's primary, has lost its log or is stopping"}
         "429": {$ref: "#/components/responses/Problem", description: Overloaded}
         "503":
           $ref: "#/components/responses/Problem"
-          description: "Refused as unverified or audit_pending; retry. With the reason stopping, the outcome is unknown."
+          description: "Refused as unverified or audit_pending; retry"
+        "504": {$ref: "#/components/responses/Problem", description: "It may be stored. The node stopped, or ceased to be the primary, meanwhile"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: getRow
@@ -1078,9 +1080,10 @@ paths:
     get:
       operationId: scanRows
       tags: [store]
-      summary: All subjects' rows on this node
+      summary: All subjects' rows in one shard
       security: [{token: [writer]}]
       parameters:
+        - {$ref: "#/components/parameters/Shard"}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -1103,6 +1106,7 @@ paths:
       summary: "Matches, on a search store"
       security: [{token: [writer]}]
       parameters:
+        - {$ref: "#/components/parameters/Shard"}
         - {name: q, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -1124,6 +1128,7 @@ paths:
       tags: [store]
       summary: Take jobs from a queue
       security: [{token: [writer]}]
+      parameters: [{$ref: "#/components/parameters/Shard"}]
       requestBody:
         required: true
         content:
@@ -1154,7 +1159,7 @@ paths:
       tags: [store]
       summary: "Acknowledge a job, even one that was swept; 404 if this shard never handed out the id"
       security: [{token: [writer]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Shard"}]
       responses:
         "200":
           description: Done
@@ -1174,6 +1179,7 @@ paths:
       summary: Dead letters
       security: [{token: [writer]}]
       parameters:
+        - {$ref: "#/components/parameters/Shard"}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -1225,6 +1231,7 @@ paths:
       tags: [store]
       summary: "Repair a primary from the best surviving copy, or have a replica give up rows that its primary lacks"
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/Shard"}]
       requestBody:
         required: false
         content:
@@ -1242,10 +1249,16 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: "The node has lost nothing, or a better copy may exist. Nothing has changed"}
         default: {$ref: "#/components/responses/Problem"}
 components:
+  parameters:
+    Shard:
+      name: shard
+      in: query
+      description: "In a store with three copies and several shards, a listing or search needs it. Without it, take and ack use every shard that the node leads, and accept-loss every copy that waits for it"
+      schema: {type: integer, minimum: 0}
   securitySchemes: {token: {type: http, scheme: bearer}}
   responses:
     Problem:
-      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 429 under overload, 503 if unconfirmed or if the node is stopping"
+      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 421 from a node that is not the shard's primary, 429 under overload, 503 if unconfirmed or if the node is stopping"
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Problem:
@@ -1257,6 +1270,7 @@ components:
         status: {type: integer}
         detail: {type: string}
         reason: {type: string}
+        primary: {type: string, description: "With 421, the HTTP address of the shard's primary if the node knows it"}
         expected_generation: {type: [integer, "null"]}
         observed_generation: {type: [integer, "null"]}
         id: {type: string}
@@ -1411,7 +1425,7 @@ components:
       required: [kind, name, detail, may_hold_erased_rows]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows]}
+        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following]}
         name: {type: string}
         detail: {type: string}
         may_hold_erased_rows: {type: boolean}
@@ -1706,6 +1720,7 @@ components:
         generation: {type: integer}
         value: {type: string, contentEncoding: base64}
         deliveries: {type: integer}
+        shard: {type: integer, description: Only in a store with three copies and several shards}
     Written:
       type: object
       required: [subject, key, generation]
@@ -1727,17 +1742,31 @@ components:
         replica_lag_ms: {type: integer}
         replayed_records: {type: integer}
         replay_refused_records: {type: integer}
-        repair:
-          description: Only in the answer to accept-loss
-          type: object
-          required: [kept, others, absent, recorded_offset, set_aside]
-          additionalProperties: false
-          properties:
-            kept: {oneOf: [{$ref: "#/components/schemas/SurvivingCopy"}, {type: "null"}], description: Null on a replica}
-            others: {type: array, items: {$ref: "#/components/schemas/SurvivingCopy"}}
-            absent: {type: array, items: {type: string}}
-            recorded_offset: {type: integer, description: How far the authority knew the lost log to have reached}
-            set_aside: {type: [string, "null"], description: The backup that holds the rows which the node gave up}
+        copies: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}, description: "Only in a store with three copies. The node's offsets and counts are their sums"}
+        shard: {type: integer, description: Only in an item of copies}
+        primary: {type: [string, "null"], description: "Only in an item of copies: the node that leads its shard"}
+        repair: {$ref: "#/components/schemas/Repair", description: Only in the answer to accept-loss for one copy}
+        repairs:
+          description: Only in the answer to accept-loss for several copies
+          type: array
+          items:
+            type: object
+            required: [shard, repair, refused]
+            additionalProperties: false
+            properties:
+              shard: {type: integer}
+              repair: {oneOf: [{$ref: "#/components/schemas/Repair"}, {type: "null"}]}
+              refused: {type: [string, "null"], description: Why this copy is unchanged}
+    Repair:
+      type: object
+      required: [kept, others, absent, recorded_offset, set_aside]
+      additionalProperties: false
+      properties:
+        kept: {oneOf: [{$ref: "#/components/schemas/SurvivingCopy"}, {type: "null"}], description: Null on a replica}
+        others: {type: array, items: {$ref: "#/components/schemas/SurvivingCopy"}}
+        absent: {type: array, items: {type: string}}
+        recorded_offset: {type: integer, description: How far the authority knew the lost log to have reached}
+        set_aside: {type: [string, "null"], description: The backup that holds the rows which the node gave up}
     SurvivingCopy:
       type: object
       required: [node, backup, offset]
@@ -1765,5 +1794,13 @@ components:
         bytes: {type: integer}
         taken_at_ms: {type: integer}
     Id: {description: A subject id or row key., type: string, pattern: "^[!-~]{1,128}$"}
-    Backup: {oneOf: [{$ref: "#/components/schemas/StoreBackup"}, {$ref: "#/components/schemas/AuthorityBackup"}]}
+    Backup: {oneOf: [{$ref: "#/components/schemas/StoreBackup"}, {$ref: "#/components/schemas/StoreBackups"}, {$ref: "#/components/schemas/AuthorityBackup"}]}
+    StoreBackups:
+      description: From a node that holds several copies
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/StoreBackup"}}
+        next: {type: "null"}
     RowOrJob: {oneOf: [{$ref: "#/components/schemas/Row"}, {$ref: "#/components/schemas/Job"}]}
