@@ -6,7 +6,6 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.audit.Spool;
 import dev.cenotaph.participant.audit.SpoolForwarder;
-import dev.cenotaph.participant.audit.SpoolPeers;
 import dev.cenotaph.participant.audit.SpoolShipper;
 import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.Worker;

@@ -1,4 +1,4 @@
-package dev.cenotaph.participant.audit;
+package dev.cenotaph.participant;
 
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.util.List;

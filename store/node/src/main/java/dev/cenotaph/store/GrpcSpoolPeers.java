@@ -1,6 +1,6 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.participant.audit.SpoolPeers;
+import dev.cenotaph.participant.SpoolPeers;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;

@@ -1,6 +1,7 @@
 package dev.cenotaph.participant.audit;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.SpoolPeers;
 import dev.cenotaph.protocol.Failover;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.SpoolPeers;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Refusal;
@@ -53,7 +54,7 @@ class SpoolForwarderTest implements SpoolPeers {
     assertThat(answered).isEmpty();
 
     loop.pass(Duration.ofMillis(200));
-    assertThat(answered).containsExactly("ann", "bob");
+    assertThat(answered).containsExactly("ann after 1 kept", "bob after 2 kept");
     assertThat(kept).containsExactly("ledger-2 ann", "ledger-2 bob");
   }
 
@@ -62,7 +63,7 @@ class SpoolForwarderTest implements SpoolPeers {
     down.addAll(names());
     refuse("ann");
     loop.pass(Duration.ofSeconds(1));
-    assertThat(answered).containsExactly("ann");
+    assertThat(answered).containsExactly("ann after 0 kept");
 
     down.remove("ledger-1");
     loop.pass(Duration.ofSeconds(1));
@@ -87,7 +88,7 @@ class SpoolForwarderTest implements SpoolPeers {
 
   private void refuse(String subject) {
     spool.add(batch(subject).build());
-    forwarder.afterCopy(() -> answered.add(subject));
+    forwarder.afterCopy(() -> answered.add(subject + " after " + kept.size() + " kept"));
   }
 
   private static RefusalBatch.Builder batch(String subject) {
