@@ -142,6 +142,9 @@ final class FaultWatch {
             Observation.newBuilder().setFaults(report),
             () -> {
               committed.run();
+              // Until now they counted as confirmed, so a purge may have begun that precedes their
+              // next sweep.
+              context.lapses().unsettle(doubted);
               surveyed = true;
               saga.excuse(excused);
               busy = false;
