@@ -107,11 +107,22 @@ class ResentWritesTest {
     TestNode.delete(node.layout().data());
     node.serve(NO_TRIMMING);
 
-    send(put(1, AGAIN, "a", "1"), put(2, AGAIN, "b", "2"), put(3, AGAIN, "c", "3"));
-    assertThat(rows()).containsExactly("a=1", "c=3", "b=2");
+    assertThat(send(put(1, AGAIN, "a", "1"), put(2, AGAIN, "b", "2"), put(3, AGAIN, "c", "3")))
+        .containsExactly("accepted", "OUTCOME_UNKNOWN", "accepted");
+    assertThat(rows()).containsExactly("a=1", "c=3");
 
     node.erased.add("ann");
     assertThat(send(put(1, AGAIN, "a", "1"))).containsExactly("refused");
+  }
+
+  @Test
+  void aResendOfAWriteThatWasTurnedAwayDoesNotUndoALaterOne() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    send(put(2, FIRST, "a", "new"));
+
+    assertThat(send(put(1, AGAIN, "a", "old"), put(2, AGAIN, "a", "new")))
+        .containsExactly("OUTCOME_UNKNOWN", "accepted");
+    assertThat(rows()).containsExactly("a=new");
   }
 
   @Test

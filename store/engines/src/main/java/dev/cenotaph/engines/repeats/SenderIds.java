@@ -53,7 +53,10 @@ final class SenderIds {
     if (id - firstBit < stored.size() && stored.get((int) (id - firstBit))) {
       return Verdict.STORED;
     }
-    return sender.getResent() && id < knownFrom ? Verdict.FORGOTTEN : Verdict.NEW;
+    if (sender.getResent() && id < knownFrom) {
+      return Verdict.FORGOTTEN;
+    }
+    return id - firstBit < stored.length() ? Verdict.OVERTAKEN : Verdict.NEW;
   }
 
   /** Notes a stored write. Only the newest {@code window} ids are kept. */

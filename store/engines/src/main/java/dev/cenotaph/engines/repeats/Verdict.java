@@ -4,6 +4,11 @@ package dev.cenotaph.engines.repeats;
 public enum Verdict {
   NEW,
   STORED,
+  /**
+   * It is not stored, and a later write of its sender is. Storing it now could undo that one, so
+   * the shard must not.
+   */
+  OVERTAKEN,
   /** The shard no longer knows, so it must neither store the write nor confirm it. */
   FORGOTTEN
 }

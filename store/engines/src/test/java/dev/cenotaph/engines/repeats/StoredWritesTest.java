@@ -2,6 +2,7 @@ package dev.cenotaph.engines.repeats;
 
 import static dev.cenotaph.engines.repeats.Verdict.FORGOTTEN;
 import static dev.cenotaph.engines.repeats.Verdict.NEW;
+import static dev.cenotaph.engines.repeats.Verdict.OVERTAKEN;
 import static dev.cenotaph.engines.repeats.Verdict.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,7 +83,7 @@ class StoredWritesTest {
       table.add(first(1, id));
     }
     assertThat(table.judge(again(1, 99_400))).isEqualTo(STORED);
-    assertThat(table.judge(again(1, 99_401))).isEqualTo(NEW);
+    assertThat(table.judge(again(1, 99_401))).isEqualTo(OVERTAKEN);
     assertThat(table.judge(again(1, 99_000))).isEqualTo(FORGOTTEN);
     assertThat(table.toMessage().getSenders(0).getStored().size()).isLessThan(200);
 
@@ -125,7 +126,7 @@ class StoredWritesTest {
     for (int seed = 0; seed < 300; seed++) {
       new Shard(seed, THREE_SENDERS).run(seen);
     }
-    assertThat(seen).containsExactly(NEW, STORED, FORGOTTEN);
+    assertThat(seen).containsExactly(NEW, STORED, OVERTAKEN, FORGOTTEN);
   }
 
   @Test
@@ -134,7 +135,7 @@ class StoredWritesTest {
     for (int seed = 0; seed < 100; seed++) {
       new Shard(seed, Bounds.DEFAULT).run(seen);
     }
-    assertThat(seen).containsExactly(NEW, STORED);
+    assertThat(seen).containsExactly(NEW, STORED, OVERTAKEN);
   }
 
   /** Senders that lose, resend and settle writes, and primaries that lose their log's tail. */
@@ -189,7 +190,9 @@ class StoredWritesTest {
         Stamp stamp = new Stamp(sender, id, false, null);
         Verdict verdict = primary.judge(stamp);
         seen.add(verdict);
-        if (verdict != FORGOTTEN) {
+        if (verdict == OVERTAKEN) {
+          assertThat(stored.contains(nameOf(stamp))).as("seed %d", seed).isFalse();
+        } else if (verdict != FORGOTTEN) {
           if (stored.add(nameOf(stamp)) != (verdict == NEW)) {
             throw new AssertionError("Seed " + seed + " judges " + nameOf(stamp) + " " + verdict);
           }

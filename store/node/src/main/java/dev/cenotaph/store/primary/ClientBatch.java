@@ -34,11 +34,11 @@ public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, 
   @Override
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
     Repeats.Sorted sorted = repeats.sort(admitted);
-    if (!sorted.forgotten().isEmpty()) {
+    if (!sorted.tooLate().isEmpty()) {
       answers.turnAway(
-          sorted.forgotten(),
+          sorted.tooLate(),
           TurnedAway.Cause.OUTCOME_UNKNOWN,
-          "The shard no longer knows whether it has stored this write");
+          "The shard has stored later writes of this sender, or no longer knows of this one");
     }
     if (sorted.writes().isEmpty()) {
       return CompletableFuture.completedFuture(null);

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * and with it every write that may never have been committed.
  */
 public final class Repeats {
-  /** A batch's writes, less the forgotten ones, with a stamp or null for each. */
+  /** A batch's writes, less those that must not be logged, with a stamp or null for each. */
   record Sorted(
-      List<Write> writes, List<@Nullable Stamp> stamps, BitSet repeated, List<Write> forgotten) {}
+      List<Write> writes, List<@Nullable Stamp> stamps, BitSet repeated, List<Write> tooLate) {}
 
   private final Supplier<StoredWrites> logged;
 
@@ -47,8 +47,8 @@ public final class Repeats {
       Stamp stamp = stampOf(write, previous);
       if (stamp != null) {
         Verdict verdict = table.judge(stamp);
-        if (verdict == Verdict.FORGOTTEN) {
-          sorted.forgotten().add(write);
+        if (verdict == Verdict.FORGOTTEN || verdict == Verdict.OVERTAKEN) {
+          sorted.tooLate().add(write);
           continue;
         }
         if (verdict == Verdict.STORED) {
