@@ -45,7 +45,8 @@ erased subject's rows as it applies them, and so can count too few without knowi
 confirmed. That lasts, so such a shard no longer warns of a typo after the erasure. The preview still does. Sparing disks that were
 wiped was written and taken out again: a disk can come back and be wiped after the loss of its writes has been accepted.
 
-A log that replaces a lost one skips 2^40 offsets, so the authority learns of a loss from the log marks that it already records.
+A log that replaces a lost one skips 2^40 offsets, so the authority learns of a loss from the log marks that it already records. A shard
+with three copies goes on from an existing log, so the copy that accepts the loss reports it, and does not lead until that is committed.
 
 ## Cost
 

@@ -375,13 +375,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [subject, erasure_id, clean, stores]
+                required: [subject, erasure_id, clean, stores, written_off_disks]
                 additionalProperties: false
                 properties:
                   subject: {$ref: "#/components/schemas/Id"}
                   erasure_id: {type: string}
                   clean: {type: boolean}
                   stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Recount"}}
+                  written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Nobody has counted these, even if it is clean"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/purge:
     get:

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
 /** What operators and auditors see when the machine of a shard's primary is gone for good. */
 class LostCopyTest {
@@ -34,7 +35,8 @@ class LostCopyTest {
 
   @Test
   void itsDiskIsWaitedForUntilItIsWrittenOffAndNamedFromThenOn(@TempDir Path dir) throws Exception {
-    try (TestCluster up = TestCluster.up(dir, new Topology(3, List.of(LEDGER)))) {
+    try (TestCluster up = TestCluster.up(dir.resolve("cluster"), new Topology(3, List.of(LEDGER)));
+        Browser browser = new Browser(dir)) {
       cluster = up;
       String lost = soon().until(this::primary, NODES::contains);
       List<String> others = new ArrayList<>(NODES);
@@ -57,11 +59,25 @@ class LostCopyTest {
       soon().until(() -> cluster.erasure(erasure).get("pending_nodes").size() == 1);
       assertThat(cli("status", "bob")).contains("Nodes yet to confirm: " + lost + ".");
 
+      String console = cluster.layout.spec("authority-0").http() + "/console/#/";
+      browser.open(console);
+      browser.fill("Token", cluster.tokens.operator() + Keys.ENTER);
+      browser.awaitText("Sign out");
+      browser.open(console + "erasures/" + erasure);
+      browser.awaitText("Pending", lost);
+
       cli("node", "write-off", lost, "--reason", "Fire", "--yes");
       assertThat(cli("status", "bob"))
           .contains("is complete", lost + " with shard 0 was written off");
       assertThat(copies(erasure, "written_off")).containsExactly(lost);
       assertThat(copies(erasure, "confirmed")).isEqualTo(others);
+      assertThat(cli("recheck", "bob")).contains(lost + " with shard 0 was written off");
+      browser.awaitText(lost + " with shard 0 was written off");
+      browser.screenshot("writtenOffErasure");
+      browser.open(console + "stores");
+      browser.awaitText("Written off: " + lost, "3 copies", "(Fire)");
+      browser.screenshot("writtenOffStore");
+      assertThat(browser.errors()).isEmpty();
 
       Layout folders = Layout.of(cluster.layout.config(lost));
       for (Path folder : List.of(folders.data(), folders.log(), folders.backups())) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,13 @@ final class CustodyRoutes {
   /** {@code through} is the last erasure id that the purge covers. */
   record PurgeAsked(String through) {}
 
-  record RecheckView(String subject, String erasureId, boolean clean, Map<String, Result> stores) {}
+  /** {@code clean} says nothing of the written-off disks, which nobody has counted. */
+  record RecheckView(
+      String subject,
+      String erasureId,
+      boolean clean,
+      Map<String, Result> stores,
+      List<WrittenOffView> writtenOffDisks) {}
 
   /** A store's highest count, or why there is none. {@code rows} includes those that are kept. */
   record Result(
@@ -108,7 +115,13 @@ final class CustodyRoutes {
         .stores()
         .forEach((name, answer) -> stores.put(name, answer.map(Result::of).orElse(Result.LATE)));
     boolean clean = stores.values().stream().allMatch(store -> Objects.equals(store.rows, 0L));
+    List<WrittenOffView> uncounted =
+        answers.stores().values().stream()
+            .flatMap(Optional::stream)
+            .flatMap(store -> WrittenOffView.of(store.getWrittenOffDisksList()).stream())
+            .toList();
     Bodies.write(
-        context, new RecheckView(subject, Long.toString(answers.erasureId()), clean, stores));
+        context,
+        new RecheckView(subject, Long.toString(answers.erasureId()), clean, stores, uncounted));
   }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.proof.CertificateWords;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class RecheckCommand extends SubjectCommand {
                         answer
                             .path(answer.hasNonNull("error") ? "error" : "checked_at")
                             .asText())));
+    result.path("written_off_disks").forEach(disk -> lines.add(CertificateWords.writtenOff(disk)));
     print(result, String.join("\n", lines));
     if (!result.path("clean").asBoolean()) {
       if (result
