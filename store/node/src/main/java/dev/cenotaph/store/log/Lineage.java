@@ -81,6 +81,11 @@ public record Lineage(int format, List<Span> spans) {
         .anyMatch(span -> span.epochId() == marker.logId() && marker.offset() <= span.last());
   }
 
+  /** The same, for data that names no epoch until it has taken a record. */
+  public boolean includesRecordsOf(LogMarker data) {
+    return data.offset() == 0 || includes(data);
+  }
+
   /** The lineage of a copy that ends at this offset. */
   public Lineage through(long end) {
     return of(

@@ -112,7 +112,7 @@ final class Reseed implements AutoCloseable {
     }
     fetched = false;
     if (System.nanoTime() - last.atNanos() < REQUEST_LASTS_NANOS
-        && last.lineage().includes(context.data().incomingMarker())) {
+        && last.lineage().includesRecordsOf(context.data().incomingMarker())) {
       return last.lineage();
     }
     context.data().tidy();
@@ -126,16 +126,14 @@ final class Reseed implements AutoCloseable {
    */
   static void swapIn(CopyContext context, Lineage primary) throws IOException {
     LogMarker own = context.data().marker();
-    if (own.offset() > 0 && !primary.includes(own)) {
+    if (!primary.includesRecordsOf(own)) {
       try (JournaledEngine engine = context.openEngine()) {
         Path aside = context.backups().takeAside(engine, own).folder();
         LOG.warn("This copy held rows that its primary does not. They are kept in {}", aside);
       }
     }
     Folders.retire(context.layout().writes());
-    context
-        .backups()
-        .setAside(backup -> backup.marker().offset() > 0 && !primary.includes(backup.marker()));
+    context.backups().setAside(backup -> !primary.includesRecordsOf(backup.marker()));
     // The new log does not reach back to the rest.
     context.backups().drop(context.backups().restorable());
     context.data().swapIn();
