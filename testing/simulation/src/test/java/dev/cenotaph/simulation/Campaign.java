@@ -14,23 +14,33 @@ import java.util.stream.IntStream;
 /** Runs a range of seeds on every core, stops at the first failure, and adds up what happened. */
 final class Campaign {
   /** A seed that broke a promise. */
-  record Failure(long seed, Throwable cause) {
+  record Failure(boolean copies, long seed, Throwable cause) {
     @Override
     public String toString() {
-      return "Seed %d broke %s%nReplay it with: testing/simulation/run --trace %d"
-          .formatted(seed, cause instanceof Violation ? cause.getMessage() : cause, seed);
+      return "Seed %d broke %s%nReplay it with: testing/simulation/run %s--trace %d"
+          .formatted(
+              seed,
+              cause instanceof Violation ? cause.getMessage() : cause,
+              copies ? "--copies " : "",
+              seed);
     }
   }
 
   private final Map<String, Long> times = new TreeMap<>();
   private final Multiset<String> seedsWith = HashMultiset.create();
+  private final boolean copies;
   private volatile Failure failure;
   private long seeds;
   private long events;
   private long simulatedSeconds;
 
-  static Campaign run(long firstSeed, long count) {
-    Campaign campaign = new Campaign();
+  /** {@code copies} chooses the clusters whose ledger has three copies. */
+  private Campaign(boolean copies) {
+    this.copies = copies;
+  }
+
+  static Campaign run(boolean copies, long firstSeed, long count) {
+    Campaign campaign = new Campaign(copies);
     AtomicLong next = new AtomicLong(firstSeed);
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
@@ -47,8 +57,8 @@ final class Campaign {
     return campaign;
   }
 
-  static Campaign trace(long seed, Consumer<String> tracer) {
-    Campaign campaign = new Campaign();
+  static Campaign trace(boolean copies, long seed, Consumer<String> tracer) {
+    Campaign campaign = new Campaign(copies);
     campaign.runSeed(seed, tracer);
     return campaign;
   }
@@ -73,11 +83,12 @@ final class Campaign {
 
   private void runSeed(long seed, Consumer<String> tracer) {
     try {
-      Simulation simulation = new Simulation(seed, tracer);
+      Simulation simulation =
+          copies ? Simulation.withCopies(seed, tracer) : new Simulation(seed, tracer);
       simulation.run();
       add(simulation.world());
     } catch (Violation | RuntimeException e) {
-      fail(new Failure(seed, e));
+      fail(new Failure(copies, seed, e));
     }
   }
 

@@ -8,11 +8,13 @@ import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.simulation.authority.Authorities;
+import dev.cenotaph.simulation.store.SimShard;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.world.Host;
 import dev.cenotaph.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,24 +26,29 @@ public final class Cluster {
   private final World world;
   private final Supplier<Lease> leases;
   private final Authorities authorities;
+  private final SimShard shard;
   private final List<StoreHost> stores = new ArrayList<>();
 
   /** {@code leases} chooses each store's lease, or null for none. */
-  Cluster(World world, Supplier<Lease> leases) {
+  Cluster(World world, Supplier<Lease> leases, boolean replicated) {
     this.world = world;
     this.leases = leases;
-    int shards = world.random().nextInt(1, 3);
+    int shards = replicated ? 1 : world.random().nextInt(1, 3);
     List<StoreSpec> specs = new ArrayList<>(List.of(spec(LEDGER, shards, null)));
-    if (world.chance(0.6)) {
+    if (replicated && world.chance(0.85)) {
+      specs.set(0, specs.get(0).withCopies(StoreSpec.REPLICATED, 0));
+    }
+    if (world.chance(replicated ? 0.3 : 0.6)) {
       specs.add(spec("replica", shards, LEDGER));
     }
-    if (world.chance(0.5)) {
+    if (!replicated && world.chance(0.5)) {
       specs.add(spec("search", 1, null));
     }
-    int members = world.pick(List.of(3, 5));
+    int members = replicated ? 3 : world.pick(List.of(3, 5));
     world.note("cluster: " + members + " authority nodes", specs);
     authorities = new Authorities(world, new ClusterMap("simulated", specs, List.of()), members);
     authorities.hosts().forEach(Host::start);
+    shard = replicated ? new SimShard(world, authorities, LEDGER) : null;
     specs.forEach(this::add);
     if (world.chance(0.5)) {
       stores.forEach(this::drawRelay);
@@ -60,6 +67,18 @@ public final class Cluster {
 
   public Authorities authorities() {
     return authorities;
+  }
+
+  /** The ledger's one shard, if it has three copies or is to have. */
+  Optional<SimShard> shard() {
+    return Optional.ofNullable(shard);
+  }
+
+  /** Starts the ledger's other copies, once the authority knows of them. */
+  void raise(StoreSpec raised) {
+    StoreHost first = shard.copies().get(0);
+    first.setStore(raised);
+    add(raised).forEach(Host::start);
   }
 
   public List<StoreHost> stores() {
@@ -94,15 +113,21 @@ public final class Cluster {
             : null;
   }
 
-  /** Adds a store's machines, without starting them. */
+  /** Adds the machines that a store lacks, without starting them. */
   List<StoreHost> add(StoreSpec spec) {
     List<StoreHost> primaries =
         stores.stream().filter(host -> host.store().equals(spec.primary())).toList();
     List<StoreHost> added = new ArrayList<>();
-    for (int shard = 0; shard < spec.shards(); shard++) {
-      Identity identity = new Identity(authorities.map().id(), spec, shard);
-      StoreHost primary = primaries.isEmpty() ? null : primaries.get(shard);
-      added.add(new StoreHost(world, authorities, identity, settings(), primary));
+    for (int node = 0; node < spec.nodeCount(); node++) {
+      String name = spec.nodeName(node);
+      if (stores.stream().noneMatch(host -> host.name().equals(name))) {
+        var identity = new Identity(authorities.map().id(), spec, spec.shardsOn(node).get(0), name);
+        StoreHost primary = primaries.isEmpty() ? null : primaries.get(node);
+        added.add(new StoreHost(world, authorities, identity, settings(), primary));
+      }
+    }
+    if (shard != null && spec.name().equals(LEDGER)) {
+      added.forEach(shard::add);
     }
     stores.addAll(added);
     return added;

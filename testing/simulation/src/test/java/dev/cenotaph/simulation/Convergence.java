@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.simulation.checks.History;
 import dev.cenotaph.simulation.checks.History.Tombstone;
 import dev.cenotaph.simulation.clients.Operator;
+import dev.cenotaph.simulation.store.SimShard;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.store.Verdict;
 import dev.cenotaph.simulation.world.Promise;
@@ -186,7 +187,9 @@ final class Convergence {
     return store.getPurgedAtMs() != 0 && store.getRecheck().getResult().getRows() == 0;
   }
 
-  private Optional<String> silence(StoreHost node) {
+  private Optional<String> silence(StoreHost any) {
+    StoreHost node =
+        any.primary() == null ? any.shard().map(SimShard::guessPrimary).orElse(any) : any;
     String subject = Workload.BYSTANDERS.stream().filter(node.identity()::owns).findFirst().get();
     boolean reads =
         answer(then -> run.apps().read(node, subject, () -> then.accept(true))).isPresent();

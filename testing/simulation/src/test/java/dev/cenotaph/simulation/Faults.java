@@ -27,7 +27,7 @@ final class Faults {
   private static final String JOINING = "joining";
 
   /** Gives its victim, or null if it cannot strike now. */
-  private record Fault(String name, Supplier<Object> strike) {}
+  record Fault(String name, Supplier<Object> strike) {}
 
   private interface LogSwap {
     boolean strike(LogKeeper logs, boolean withDataAndBackups, Duration downtime);
@@ -36,7 +36,8 @@ final class Faults {
   private final Simulation run;
   private final World world;
   private final Cluster cluster;
-  private final List<Fault> all =
+  private final CopyFaults ofCopies;
+  private final List<Fault> common =
       List.of(
           new Fault("authority node crashes", () -> crash(authority())),
           new Fault("store node crashes", () -> crash(store())),
@@ -55,11 +56,7 @@ final class Faults {
           new Fault("store restored from a backup", () -> rewind(StoreHost::restoreBackup)),
           new Fault("old store disk", () -> rewind(StoreHost::restoreOldDisk)),
           new Fault("empty store disk", () -> rewind(StoreHost::wipe)),
-          new Fault("lost write log", () -> swapLog(LogKeeper::lose)),
-          new Fault("old write log", () -> swapLog(LogKeeper::rollBack)),
           new Fault("sweeps are late after a restore", () -> ambushes().delaySweepsAfterARestore()),
-          new Fault("duplicate store process", () -> duplicate(store())),
-          new Fault("store restarts with another lease", this::changeLease),
           new Fault("store joins", this::join),
           new Fault("store retires", this::retire),
           new Fault("subject fails to sweep", () -> ail(this::failSubject)),
@@ -67,25 +64,48 @@ final class Faults {
           new Fault("engine is flaky", () -> ail(ailments -> ailments.flaky = true)),
           new Fault("rows are planted", this::plant),
           new Fault("spool disk is full", this::fillSpoolDisk));
+  private final List<Fault> ofOneCopy =
+      List.of(
+          new Fault("lost write log", () -> swapLog(LogKeeper::lose)),
+          new Fault("old write log", () -> swapLog(LogKeeper::rollBack)),
+          new Fault("duplicate store process", () -> duplicate(store())),
+          new Fault("store restarts with another lease", this::changeLease));
   private boolean healed;
 
-  Faults(Simulation run) {
+  /** {@code ofCopies} is null if every shard has one copy. */
+  Faults(Simulation run, CopyFaults ofCopies) {
+    this.ofCopies = ofCopies;
     this.run = run;
     world = run.world();
     cluster = run.cluster();
   }
 
   void start() {
-    world.setWeather(Weather.draw(world));
-    if (world.chance(0.15)) {
+    if (ofCopies == null || world.chance(0.5)) {
+      world.setWeather(Weather.draw(world));
+    }
+    if (ofCopies == null && world.chance(0.15)) {
       String subject = world.pick(Workload.ERASABLE);
       world.note("fault: subject can never be swept", subject);
       cluster.owners(subject).get(0).ailments().neverSwept.add(subject);
     }
+    if (ofCopies == null) {
+      strikeSomeOf(
+          Stream.concat(common.stream(), ofOneCopy.stream()).toList(), world.between(300, 2500));
+      return;
+    }
+    // A takeover needs about a second, and most should get to serve before the next fault.
+    strikeSomeOf(ofCopies.all(), world.between(1000, 5000));
+    if (world.chance(0.4)) {
+      strikeSomeOf(common, world.between(1000, 4000));
+    }
+  }
+
+  private void strikeSomeOf(List<Fault> all, Duration longestGap) {
     double share = world.pick(List.of(0.15, 0.4, 1.0));
     List<Fault> chosen = new ArrayList<>(List.of(world.pick(all)));
     all.stream().filter(fault -> world.chance(share)).forEach(chosen::add);
-    strikeLater(chosen, world.between(300, 2500));
+    strikeLater(chosen, longestGap);
   }
 
   void heal() {

@@ -1,23 +1,27 @@
 package dev.cenotaph.simulation;
 
+import java.util.Arrays;
+
 /**
  * The entry point of {@code testing/simulation/run}: {@code FIRST_SEED COUNT}, or {@code --trace
- * SEED}.
+ * SEED}. With {@code --copies} before them, the ledger has three copies.
  */
 public final class Simulate {
   private Simulate() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] words) {
+    boolean copies = words.length > 0 && words[0].equals("--copies");
+    String[] args = Arrays.copyOfRange(words, copies ? 1 : 0, words.length);
     if (!String.join(" ", args).matches("(--trace|\\d{1,18}) \\d{1,18}")) {
       System.err.println(
-          "Usage: testing/simulation/run FIRST_SEED COUNT, or testing/simulation/run --trace SEED");
+          "Usage: testing/simulation/run [--copies] (FIRST_SEED COUNT | --trace SEED)");
       System.exit(2);
     }
     long last = Long.parseLong(args[1]);
     Campaign campaign =
         args[0].equals("--trace")
-            ? Campaign.trace(last, System.out::println)
-            : Campaign.run(Long.parseLong(args[0]), last);
+            ? Campaign.trace(copies, last, System.out::println)
+            : Campaign.run(copies, Long.parseLong(args[0]), last);
     campaign
         .failure()
         .ifPresent(

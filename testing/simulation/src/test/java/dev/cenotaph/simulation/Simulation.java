@@ -5,6 +5,7 @@ import dev.cenotaph.simulation.checks.AuditChecks;
 import dev.cenotaph.simulation.checks.DiskChecks;
 import dev.cenotaph.simulation.checks.History;
 import dev.cenotaph.simulation.checks.RowChecks;
+import dev.cenotaph.simulation.checks.ShardChecks;
 import dev.cenotaph.simulation.checks.WatchChecks;
 import dev.cenotaph.simulation.clients.Apps;
 import dev.cenotaph.simulation.clients.Operator;
@@ -27,6 +28,7 @@ final class Simulation {
   private final AuditChecks audit;
   private final RowChecks rows;
   private final WatchChecks watch;
+  private final ShardChecks copies;
   private final Apps apps;
   private final Operator operator;
 
@@ -36,9 +38,22 @@ final class Simulation {
   }
 
   Simulation(long seed, Consumer<String> tracer, Function<World, Supplier<Lease>> leases) {
+    this(seed, tracer, leases, false);
+  }
+
+  /** A cluster whose ledger has one shard, with three copies or soon to be raised to three. */
+  static Simulation withCopies(long seed, Consumer<String> tracer) {
+    return new Simulation(seed, tracer, Cluster::anyLeases, true);
+  }
+
+  private Simulation(
+      long seed,
+      Consumer<String> tracer,
+      Function<World, Supplier<Lease>> leases,
+      boolean replicated) {
     this.seed = seed;
     world = new World(seed, tracer);
-    cluster = new Cluster(world, leases.apply(world));
+    cluster = new Cluster(world, leases.apply(world), replicated);
     history = new History(world);
     cluster.stores().forEach(node -> history.toldRegistered(node.store()));
     audit = new AuditChecks(world, cluster.authorities().audit());
@@ -46,12 +61,18 @@ final class Simulation {
     watch = new WatchChecks(world, history, cluster.stores());
     apps = new Apps(world, rows, new DiskChecks(world, history, cluster.stores()));
     operator = new Operator(world, cluster.authorities(), history, watch);
+    copies =
+        replicated ? new ShardChecks(world, history, rows, cluster.shard().orElseThrow()) : null;
   }
 
   /** Requests and faults, then healing and convergence. Throws the first {@link Violation}. */
   void run() {
+    if (copies != null) {
+      new CopiesRun(this, copies).run();
+      return;
+    }
     Workload workload = new Workload(this);
-    Faults faults = new Faults(this);
+    Faults faults = new Faults(this, null);
     world.pass(world.between(100, 3000));
     workload.start();
     faults.start();

@@ -10,14 +10,61 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("simulation.seeds", 2000);
+  private static final int SEEDS_WITH_COPIES = Integer.getInteger("simulation.copies.seeds", 500);
 
   @Test
   void everySeedKeepsEveryPromise() {
-    Campaign campaign = Campaign.run(1, SEEDS);
+    passAndReach(
+        Campaign.run(false, 1, SEEDS),
+        "erasure reported complete",
+        "reopening acknowledged",
+        "write refused: ERASED",
+        "write refused: STALE_GENERATION",
+        "write refused: UNVERIFIED",
+        "state: erasure reported during a lapse",
+        "state: erasure reported after a lapse",
+        "state: erasure reported purged",
+        "state: lapse found by PATROL",
+        "state: lapse found by RECHECK",
+        "state: log trimmed",
+        "state: node is QUARANTINED",
+        "state: node is SUPERSEDED",
+        "state: primary restores its newest backup",
+        "state: primary stays out",
+        "state: refusal spooled",
+        "state: relay answers with fences",
+        "state: replay refuses records",
+        "state: replica has diverged",
+        "state: replica seeds itself",
+        "state: start-up floor from a majority",
+        "state: verifier finds rows",
+        "state: write turned away: The node's audit spool is full");
+  }
 
+  @Test
+  void everySeedWithThreeCopiesKeepsEveryPromise() {
+    passAndReach(
+        Campaign.run(true, 1, SEEDS_WITH_COPIES),
+        "fault: blow at SEAL_ANSWERED",
+        "fault: blow at SET_PROPOSED",
+        "fault: copy's old disk",
+        "fault: power cut during a sync",
+        "state: copy is rebuilt from a backup",
+        "state: erasure reported purged",
+        "state: log trimmed",
+        "state: loss accepted",
+        "state: store is raised to three copies",
+        "state: write turned away: This node has ceased to be the primary",
+        "step: HAND_OVER_SENT");
+  }
+
+  /** A run that no longer reaches the states would pass for the wrong reason. */
+  private static void passAndReach(Campaign campaign, String... states) {
     campaign
         .failure()
         .ifPresent(
@@ -25,39 +72,17 @@ class SimulationTest {
               throw new AssertionError(failure.toString(), failure.cause());
             });
     System.out.println(campaign.report());
-    // A run that no longer reaches these states would pass for the wrong reason.
-    assertThat(
-            List.of(
-                "erasure reported complete",
-                "reopening acknowledged",
-                "write refused: ERASED",
-                "write refused: STALE_GENERATION",
-                "write refused: UNVERIFIED",
-                "state: erasure reported during a lapse",
-                "state: erasure reported after a lapse",
-                "state: erasure reported purged",
-                "state: lapse found by PATROL",
-                "state: lapse found by RECHECK",
-                "state: log trimmed",
-                "state: node is QUARANTINED",
-                "state: node is SUPERSEDED",
-                "state: primary restores its newest backup",
-                "state: primary stays out",
-                "state: refusal spooled",
-                "state: relay answers with fences",
-                "state: replay refuses records",
-                "state: replica has diverged",
-                "state: replica seeds itself",
-                "state: start-up floor from a majority",
-                "state: verifier finds rows",
-                "state: write turned away: The node's audit spool is full"))
+    assertThat(states)
         .allSatisfy(state -> assertThat(campaign.seedsWith(state)).as(state).isPositive());
   }
 
-  @Test
-  void oneSeedRunTwiceGivesTheSameTrace() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneSeedRunTwiceGivesTheSameTrace(boolean copies) {
     for (long seed = 91; seed <= 100; seed++) {
-      assertThat(trace(seed)).isEqualTo(trace(seed)).isNotEqualTo(trace(seed + 100));
+      assertThat(trace(copies, seed))
+          .isEqualTo(trace(copies, seed))
+          .isNotEqualTo(trace(copies, seed + 100));
     }
   }
 
@@ -92,9 +117,10 @@ class SimulationTest {
     assertThat(world.counts().count("state: patrol resumes after a restart")).isOne();
   }
 
-  private static List<String> trace(long seed) {
+  private static List<String> trace(boolean copies, long seed) {
     List<String> lines = new ArrayList<>();
-    Simulation simulation = new Simulation(seed, lines::add);
+    Simulation simulation =
+        copies ? Simulation.withCopies(seed, lines::add) : new Simulation(seed, lines::add);
     simulation.run();
     lines.add(simulation.world().steps() + " events, digest " + simulation.world().digest());
     return lines;

@@ -2,12 +2,16 @@ package dev.cenotaph.simulation;
 
 import dev.cenotaph.simulation.checks.History;
 import dev.cenotaph.simulation.clients.Operator;
+import dev.cenotaph.simulation.clients.Resender;
+import dev.cenotaph.simulation.store.Row;
 import dev.cenotaph.simulation.store.SimEngine;
+import dev.cenotaph.simulation.store.SimShard;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Random requests on a few subjects, bunched where races are: writes go out just before an erasure,
@@ -27,6 +31,7 @@ final class Workload {
   private final World world;
   private final History history;
   private final Operator operator;
+  private final List<Resender> resenders = new ArrayList<>();
   private boolean stopped;
 
   Workload(Simulation run) {
@@ -44,10 +49,29 @@ final class Workload {
     repeat(world.between(300, 1000), this::status);
     repeat(world.between(500, 20_000), operator::purge);
     repeat(world.between(300, 5000), () -> recheck(world.pick(ERASABLE)));
+    run.cluster().shard().ifPresent(this::startResenders);
   }
 
   void stop() {
     stopped = true;
+    resenders.forEach(Resender::stop);
+  }
+
+  /** They write in bursts, so that followers sync several frames at once. */
+  private void startResenders(SimShard shard) {
+    Stream.generate(() -> new Resender(world, run.apps(), shard)).limit(3).forEach(resenders::add);
+    repeat(
+        world.between(60, 300),
+        () ->
+            resenders.stream().filter(one -> world.chance(0.5)).forEach(one -> one.write(batch())));
+  }
+
+  private List<Row> batch() {
+    String subject = world.pick(world.chance(0.5) ? ERASABLE : BYSTANDERS);
+    long generation = lastLive(history.generation(subject));
+    return Stream.generate(() -> new Row(world.nextId(), subject, generation))
+        .limit(world.random().nextInt(1, 4))
+        .toList();
   }
 
   private void repeat(Duration meanGap, Runnable action) {

@@ -1,9 +1,11 @@
 package dev.cenotaph.simulation.authority;
 
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The authority's machines and its two groups. */
@@ -13,6 +15,7 @@ public final class Authorities {
   private final RaftGroup audit;
   private final Chains chains;
   private final List<AuthorityHost> hosts;
+  private Consumer<View> observer = view -> {};
 
   public Authorities(World world, ClusterMap map, int members) {
     this.map = map;
@@ -37,6 +40,15 @@ public final class Authorities {
 
   public RaftGroup audit() {
     return audit;
+  }
+
+  /** The observer is shown each state that any member reaches, old ones included. */
+  public void observe(Consumer<View> newObserver) {
+    observer = newObserver;
+  }
+
+  void reached(View view) {
+    observer.accept(view);
   }
 
   Chains chains() {

@@ -57,6 +57,7 @@ public final class AuthorityProcess implements Endpoint {
     fences.watch(
         () -> {
           View view = fences.state.view();
+          all.reached(view);
           acts.extend(Lists.transform(view.acts(acts.position(), Integer.MAX_VALUE), Entry::of));
           // The registry's entries are derived afresh at each read, so all are checked again.
           all.chains().new Walk(Log.REGISTRY).extend(Entry.ofRegistry(view.stores()));

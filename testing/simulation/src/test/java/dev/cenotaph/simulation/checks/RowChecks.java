@@ -15,13 +15,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Judges what stores tell their clients, by what had been told when the request was sent. */
 public final class RowChecks {
   private final World world;
   private final History history;
   private final AuditChecks audit;
-  private final ListMultimap<String, Row> acceptedByNode = ArrayListMultimap.create();
+  private final ListMultimap<String, Row> acceptedByShard = ArrayListMultimap.create();
   private final Set<Row> declined = new HashSet<>();
 
   public RowChecks(World world, History history, AuditChecks audit) {
@@ -32,6 +33,24 @@ public final class RowChecks {
 
   /** To be called as writes are sent. The result judges their verdicts. */
   public Consumer<Verdict> writing(StoreHost node, String subject) {
+    return judge(node, subject, declined::add);
+  }
+
+  /** The same, for writes that may arrive more than once. A refusal says nothing of the others. */
+  public Consumer<Verdict> resending(StoreHost node, String subject) {
+    return judge(node, subject, row -> {});
+  }
+
+  /** Expects none of the writes so far to survive. */
+  void acceptLoss() {
+    acceptedByShard.clear();
+  }
+
+  private static String shardOf(StoreHost node) {
+    return node.store() + "/" + node.identity().shard();
+  }
+
+  private Consumer<Verdict> judge(StoreHost node, String subject, Consumer<Row> leftNothing) {
     long known = history.generation(subject);
     return verdict -> {
       Row row = verdict.row();
@@ -45,11 +64,13 @@ public final class RowChecks {
             row,
             known);
         if (accepted.lasting()) {
-          acceptedByNode.put(node.name(), row);
+          acceptedByShard.put(shardOf(node), row);
         }
         return;
       }
-      declined.add(row);
+      if (!(verdict instanceof Verdict.Unknown)) {
+        leftNothing.accept(row);
+      }
       if (verdict instanceof Verdict.Declined refusal) {
         Reason reason = refusal.refused().getRefusal().getReason();
         world.note("write refused: " + reason, node, row);
@@ -71,7 +92,7 @@ public final class RowChecks {
   public BiConsumer<List<Row>, Boolean> reading(StoreHost node, String subject) {
     long known = history.generation(subject);
     List<Row> written =
-        acceptedByNode.get(node.name()).stream()
+        acceptedByShard.get(shardOf(node)).stream()
             .filter(row -> row.subject().equals(subject))
             .toList();
     return (shown, whole) -> {
@@ -95,16 +116,19 @@ public final class RowChecks {
   /** An accepted row that the node's engine should hold by now, and does not. */
   public Optional<Row> missingFrom(StoreHost node) {
     StoreHost source = node.primary() == null ? node : node.primary();
-    return firstMissing(acceptedByNode.get(source.name()), node.program().engine().rows().values());
+    return firstMissing(
+        acceptedByShard.get(shardOf(source)), node.program().engine().rows().values());
   }
 
-  /** A live row that a replica holds and its primary does not. */
+  /** A live row that a node holds, and its primary or another copy does not. */
   public Optional<Row> strayIn(StoreHost node) {
-    return node.primary() == null
-        ? Optional.empty()
-        : firstMissing(
-            node.program().engine().rows().values().stream().filter(row -> !row.planted()).toList(),
-            node.primary().program().engine().rows().values());
+    List<Row> held =
+        node.program().engine().rows().values().stream().filter(row -> !row.planted()).toList();
+    return node.shard()
+        .map(shard -> shard.copies().stream())
+        .orElse(Stream.ofNullable(node.primary()))
+        .flatMap(other -> firstMissing(held, other.program().engine().rows().values()).stream())
+        .findFirst();
   }
 
   /** Every row passes through a log, so one that was never logged left nothing anywhere. */

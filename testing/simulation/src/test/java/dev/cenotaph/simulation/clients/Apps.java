@@ -1,12 +1,11 @@
 package dev.cenotaph.simulation.clients;
 
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.simulation.checks.DiskChecks;
 import dev.cenotaph.simulation.checks.RowChecks;
 import dev.cenotaph.simulation.store.Row;
 import dev.cenotaph.simulation.store.StoreHost;
-import dev.cenotaph.simulation.store.StoreProcess;
 import dev.cenotaph.simulation.store.Verdict;
-import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.World;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -34,7 +33,7 @@ public final class Apps {
     long sentAt = world.now();
     Consumer<Verdict> judge = rows.writing(node, subject).andThen(answered);
     caller.ask(
-        anyProcess(node),
+        node.anyProcess(),
         process ->
             process.write(
                 // Ids are given on arrival, since a doubled request is judged twice.
@@ -43,29 +42,32 @@ public final class Apps {
         verdicts -> verdicts.forEach(judge));
   }
 
+  /** Sends writes that may have been sent before, and are to be stored once. */
+  void send(StoreHost node, List<Row> batch, Sender sender, Consumer<List<Verdict>> answered) {
+    long sentAt = world.now();
+    Consumer<Verdict> judge = rows.resending(node, batch.get(0).subject());
+    caller.ask(
+        node.anyProcess(),
+        process -> process.write(batch, sender, () -> disks.serving(process, sentAt)),
+        verdicts -> {
+          verdicts.forEach(judge);
+          answered.accept(verdicts);
+        });
+  }
+
   public void read(StoreHost node, String subject, Runnable answered) {
     long sentAt = world.now();
     BiConsumer<List<Row>, Boolean> judge = rows.reading(node, subject);
     caller.ask(
-        anyProcess(node),
+        node.anyProcess(),
         process ->
             process
                 .read(subject, () -> disks.serving(process, sentAt))
-                .thenApply(shown -> new Shown(shown, !process.abandoned())),
+                .thenApply(
+                    shown -> new Shown(shown, !process.abandoned() || node.shard().isPresent())),
         shown -> {
           judge.accept(shown.rows, shown.whole);
           answered.run();
         });
-  }
-
-  /** Some clients are still connected to a process that has been replaced. */
-  private Address<StoreProcess> anyProcess(StoreHost node) {
-    List<StoreProcess> old =
-        node.abandoned().stream().filter(twin -> twin.inbox().process().alive()).toList();
-    if (old.isEmpty() || world.chance(0.5)) {
-      return node.address();
-    }
-    StoreProcess twin = world.pick(old);
-    return new Address<>(node.name(), () -> twin);
   }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.clients;
 
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Custodian.Rechecked;
+import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -141,6 +142,13 @@ public final class Operator {
     insist(
         authority -> authority.register(store.name(), store.shards(), NAME),
         () -> history.toldRegistered(store.name()));
+  }
+
+  /** Gives a store more copies. */
+  public void raise(StoreSpec store, Runnable acknowledged) {
+    insist(
+        authority -> authority.controls().raise(store, Newcomer.getDefaultInstance(), NAME),
+        acknowledged);
   }
 
   public void retire(String store) {

@@ -16,6 +16,9 @@ public final class Ailments {
   /** Half of all commits and counts fail. */
   public boolean flaky;
 
+  /** Each sync of the log takes a large part of a second. */
+  public boolean slowLog;
+
   /** The next scan fails, so the patrol waits some seconds. */
   boolean nextScanFails;
 
@@ -23,5 +26,6 @@ public final class Ailments {
     sweepFails.clear();
     sweeperLies = false;
     flaky = false;
+    slowLog = false;
   }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.store;
 
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.store.replication.Snapshot;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,14 +12,34 @@ import java.util.stream.Stream;
  *
  * @param marker how much of which log the rows reflect
  * @param residue removed rows whose bytes are still in the files
+ * @param stamps never changed
  */
 public record DataFolder(
-    List<Row> rows, LogMarker marker, Positions progress, List<Row> residue, Positions purged) {
+    List<Row> rows,
+    LogMarker marker,
+    Positions progress,
+    List<Row> residue,
+    Positions purged,
+    StoredWrites stamps) {
   static final DataFolder EMPTY =
-      new DataFolder(List.of(), LogMarker.NONE, Positions.NONE, List.of(), Positions.NONE);
+      new DataFolder(
+          List.of(),
+          LogMarker.NONE,
+          Positions.NONE,
+          List.of(),
+          Positions.NONE,
+          new StoredWrites(new StoredWrites.Bounds(1 << 20, 1 << 10, 16)));
 
   DataFolder holding(List<Row> now, LogMarker newMarker, Positions newProgress) {
-    return new DataFolder(now, newMarker, newProgress, residue, purged);
+    return new DataFolder(now, newMarker, newProgress, residue, purged, stamps);
+  }
+
+  DataFolder remembering(StoredWrites now) {
+    return new DataFolder(rows, marker, progress, residue, purged, now);
+  }
+
+  DataFolder at(LogMarker newMarker) {
+    return holding(rows, newMarker, progress);
   }
 
   DataFolder holding(Stream<Row> now) {
@@ -31,16 +52,17 @@ public record DataFolder(
         marker,
         progress,
         Stream.concat(residue.stream(), Stream.of(removed)).toList(),
-        purged);
+        purged,
+        stamps);
   }
 
   DataFolder purgedOf(Positions swept) {
-    return new DataFolder(rows, marker, progress, List.of(), swept);
+    return new DataFolder(rows, marker, progress, List.of(), swept, stamps);
   }
 
   /** As a replica gets it. The checks expect a planted row only on the node where it was put. */
   DataFolder asSeed() {
-    return new DataFolder(unplanted(rows), marker, progress, unplanted(residue), purged);
+    return new DataFolder(unplanted(rows), marker, progress, unplanted(residue), purged, stamps);
   }
 
   Snapshot snapshot() {

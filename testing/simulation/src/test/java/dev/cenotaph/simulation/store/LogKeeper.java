@@ -33,8 +33,8 @@ public final class LogKeeper {
     this.host = host;
     sizes = new LogSizes(world.pick(List.of(256, 1024, 4096)), world.pick(List.of(40, 1000)), 256);
     retention =
-        world.chance(0.5)
-            ? new Retention(world.random().nextInt(500, 4000), world.pick(List.of(0, 1500)))
+        world.chance(0.6)
+            ? new Retention(world.random().nextInt(200, 3000), world.pick(List.of(0, 1500)))
             : new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 

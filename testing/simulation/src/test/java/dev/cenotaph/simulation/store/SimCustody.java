@@ -93,6 +93,7 @@ final class SimCustody implements RowScan, Purger {
     if (!data.opened()) {
       throw new IOException("The node's data has not caught up, so it cannot purge");
     }
+    role.awaitApplied();
     data.checkpoint();
     role.purge(swept, tombstones);
     world.count("state: node purges");

@@ -11,6 +11,7 @@ import dev.cenotaph.store.replication.OpenData;
 import dev.cenotaph.store.replication.Replayer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** A {@link SimEngine} behind the production applier and replayer. */
 final class SimData implements OpenData {
@@ -18,14 +19,22 @@ final class SimData implements OpenData {
   private final SimEngine engine;
   private final StoreDisks disks;
   private final SimValues values;
+  private final Consumer<Change> observer;
   private final Applier applier;
   private Participant participant;
   private Replayer replayer;
   private long epochId;
   private boolean opened;
 
-  SimData(World world, SimEngine engine, StoreDisks disks, SimLoop engineLoop, SimValues values) {
+  SimData(
+      World world,
+      SimEngine engine,
+      StoreDisks disks,
+      SimLoop engineLoop,
+      SimValues values,
+      Consumer<Change> observer) {
     this.world = world;
+    this.observer = observer;
     this.engine = engine;
     this.disks = disks;
     this.values = values;
@@ -58,8 +67,10 @@ final class SimData implements OpenData {
   }
 
   /** Takes a backup that the node itself keeps. */
-  void backUp() {
-    disks.keep(snapshot());
+  DataFolder backUp() {
+    DataFolder backup = snapshot();
+    disks.keep(backup);
+    return backup;
   }
 
   @Override
@@ -83,9 +94,7 @@ final class SimData implements OpenData {
   @Override
   public void followOn(long nextEpochId) {
     epochId = nextEpochId;
-    DataFolder now = disks.data;
-    disks.data =
-        now.holding(now.rows(), new LogMarker(epochId, checkpointOffset()), now.progress());
+    disks.data = disks.data.at(new LogMarker(epochId, checkpointOffset()));
   }
 
   @Override
@@ -115,6 +124,13 @@ final class SimData implements OpenData {
 
   private void apply(List<Change> changes) {
     for (Change change : changes) {
+      if (change.stamp() != null) {
+        engine.stamps().add(change.stamp());
+      }
+      if (change instanceof Change.Blank) {
+        continue;
+      }
+      observer.accept(change);
       Row row = SimValues.row(change);
       Row spelled = values.spelled(change);
       world.require(

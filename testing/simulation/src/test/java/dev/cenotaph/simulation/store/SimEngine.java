@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
@@ -32,6 +33,7 @@ public final class SimEngine implements Engine, Verifier {
   private final ListMultimap<String, Row> rows = ArrayListMultimap.create();
   private final Set<Row> sweptSinceCommit = new HashSet<>();
   private final Set<Row> removedByPatrol;
+  private final StoredWrites stamps;
   private long changes;
 
   SimEngine(World world, StoreDisks disks, Ailments ailments, Set<Row> removedByPatrol) {
@@ -39,7 +41,12 @@ public final class SimEngine implements Engine, Verifier {
     this.world = world;
     this.disks = disks;
     this.ailments = ailments;
+    stamps = disks.data.stamps().copy();
     apply(disks.data.rows());
+  }
+
+  StoredWrites stamps() {
+    return stamps;
   }
 
   /** The raw rows, beneath any filter. */
@@ -80,7 +87,10 @@ public final class SimEngine implements Engine, Verifier {
   }
 
   DataFolder snapshot(LogMarker applied) {
-    return disks.data.holding(List.copyOf(rows.values()), applied, progress());
+    return disks
+        .data
+        .holding(List.copyOf(rows.values()), applied, progress())
+        .remembering(stamps.copy());
   }
 
   void checkpoint(LogMarker applied) {

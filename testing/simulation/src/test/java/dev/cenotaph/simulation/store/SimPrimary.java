@@ -13,31 +13,37 @@ import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.Write;
+import dev.cenotaph.store.copies.CopyLog;
+import dev.cenotaph.store.copies.CopyLoops;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.primary.Repeats;
 import dev.cenotaph.store.replication.FeedStream;
 import dev.cenotaph.store.replication.LogFeed;
 import dev.cenotaph.store.replication.LogRegistry;
-import dev.cenotaph.store.replication.PrimaryLog;
 import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** The production write log, start and feed of a primary, on a simulated disk and loops. */
+/** The production log of a copy, alone or one of three, on a simulated disk, loops and network. */
 final class SimPrimary implements SimRole {
-  private static final String WRITES = "writes";
+  static final String WRITES = "writes";
   private static final String PURGED = "purged";
 
   private final World world;
@@ -47,9 +53,13 @@ final class SimPrimary implements SimRole {
   private final SimValues values;
   private final SimLoop logLoop;
   private final SimLoop feedLoop;
-  private final PrimaryLog log;
+  private final Recovery.Result recovered;
+  private final SimCopyHost around;
   private final WriteLog opened;
   private final long mustReach;
+  private CopyLog log;
+  private GroupCommit writer;
+  private Repeats repeats;
   private SimData data;
   private Participant participant;
   private boolean served;
@@ -67,16 +77,30 @@ final class SimPrimary implements SimRole {
     feedLoop = running.loop("feed");
     mustReach = host.logs().recordedOffset();
     DataFolder before = disks.data;
-    Recovery.Result recovered =
+    recovered =
         Io.call(
             () ->
                 Recovery.recover(new LogFolder(disks.log, WRITES, values), disks, world.random()));
     if (!disks.marker().equals(before.marker())) {
       world.note("state: primary restores its newest backup", host, disks.marker());
     }
-    log = new PrimaryLog(recovered, running.loop("log-start"), host.identity().store().shards());
-    opened = log.sound();
+    opened = recovered instanceof Recovery.Ready ready ? ready.log() : null;
+    around = new SimCopyHost(world, process);
     trimmedTo = opened == null ? 0 : opened.startOffset();
+    host.shard().ifPresent(shard -> disks.log.delaySyncs(logLoop, this::awaitDisk));
+  }
+
+  /** A long wait inside another task's would slow that one's disk too, so it comes afterwards. */
+  private void awaitDisk() {
+    if (world.running() != logLoop) {
+      return;
+    }
+    Duration time = host.ailments().slowLog ? world.between(50, 900) : world.between(0.1, 5);
+    if (host.ailments().slowLog && world.anyTaskWaits()) {
+      logLoop.pause(time);
+    } else {
+      logLoop.block(time);
+    }
   }
 
   @Override
@@ -90,21 +114,30 @@ final class SimPrimary implements SimRole {
     SimLoop preparer = logLoop.process().loop("log-prepare");
     var env =
         new LogEnvironment(logLoop, preparer, world.random(), host.logs().sizes(), nanos -> {});
-    Io.run(() -> log.begin(this::synced, env));
+    SimProcess running = logLoop.process();
+    var loops =
+        new CopyLoops(
+            running.loop("control"), running.loop("copy-feed"), running.loop("log-apply"), env);
+    log = Io.call(() -> new CopyLog(host.identity(), recovered, loops, this::synced));
+    host.shard().ifPresent(shard -> shard.observer().opened(host, log.log() != null));
   }
 
   @Override
   public void start(SimData open, Participant started) {
     participant = started;
-    log.start(open, new Registry());
+    log.start(
+        new CopyLog.Links(open, new Registry(), around.watching(started.shard()), around, around));
   }
 
   @Override
   public void maintain() {
+    if (around.swapInSeed()) {
+      return;
+    }
     if (log.loss() != null && !process.abandoned() && world.chance(0.3)) {
       world.note("state: primary stays out", host, log.loss());
       host.logs().repair(log.loss(), participant.logMarks().atStart().getNow(null));
-    } else if (data.opened() && world.chance(0.3)) {
+    } else if (data.opened() && log.log() != null && !logLoop.inTask() && world.chance(0.3)) {
       Retention retention = host.logs().retention();
       List<Snapshot> backups = disks.backups.stream().map(DataFolder::snapshot).toList();
       retention.trim(opened, backups, data.checkpointOffset());
@@ -120,7 +153,7 @@ final class SimPrimary implements SimRole {
 
   /** To be called after every event, so that it sees the moment at which the node opens. */
   void checkOpening() {
-    if (!served && data != null && data.opened()) {
+    if (!served && host.shard().isEmpty() && data != null && data.opened()) {
       served = true;
       world.require(
           opened.durableOffset() >= mustReach,
@@ -142,6 +175,13 @@ final class SimPrimary implements SimRole {
 
   /** Every row of which the log's files hold anything. */
   Stream<Row> rowsInFiles() {
+    if (!logLoop.inTask()) {
+      checkReadable();
+    }
+    return disks.log.allContents().flatMap(SimValues::spelledIn);
+  }
+
+  private void checkReadable() {
     List<Change> records = new ArrayList<>();
     try (LogReader reader = opened.readAfter(opened.startOffset())) {
       for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
@@ -152,23 +192,36 @@ final class SimPrimary implements SimRole {
     } catch (IOException e) {
       world.require(false, Promise.NO_WRITE_IS_LOST, "%s cannot read its log: %s", host, e);
     }
-    return Stream.concat(records.stream().map(SimValues::row), values.inFiles());
   }
 
-  CompletableFuture<List<Verdict>> write(List<Row> rows, Runnable admitted) {
+  CopyLog copyLog() {
+    return log;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmPrimary() {
+    return log.confirmPrimary();
+  }
+
+  CompletableFuture<List<Verdict>> write(List<Write> writes, Runnable admitted) {
+    if (writer != log.writer()) {
+      writer = log.writer();
+      repeats = new Repeats(process.engine().stamps()::copy);
+    }
     var batch =
         new SimWrites(
             world,
             process,
-            rows,
-            log.writer(),
+            writes,
+            writer,
+            repeats,
             () -> {
               admitted.run();
               // A task takes no time, so the wait for the disk comes before it.
               logLoop.pause(world.between(0.2, 20));
             });
-    if (log.sound() == null) {
-      batch.turnAway(batch.writes(), "The node has lost its log");
+    if (writer == null || writer.isClosed()) {
+      batch.turnAway(writes, "The node has lost its log, or does not lead");
     } else {
       participant.gate().write(batch);
     }
@@ -188,14 +241,27 @@ final class SimPrimary implements SimRole {
   }
 
   @Override
+  public void awaitApplied() {
+    BooleanSupplier applied = log.tailApplied();
+    var throttle = new Impatient();
+    while (!applied.getAsBoolean() || around.holdsSeed()) {
+      throttle.pause();
+    }
+  }
+
+  @Override
   public void purge(Positions swept, Tombstones tombstones) throws IOException {
+    if (log.log() == null || logLoop.inTask()) {
+      throw new IOException("The log is lost, or a sync holds its lock");
+    }
     opened.purge(data.checkpointOffset(), tombstones, new Impatient());
     disks.log.folder(WRITES).replace(PURGED, swept.toMessage().toByteArray());
   }
 
   @Override
   public Positions purgedOf(Positions inData) {
-    byte[] mark = opened == null ? null : disks.log.folder(WRITES).contents(PURGED);
+    byte[] mark =
+        opened == null || around.holdsSeed() ? null : disks.log.folder(WRITES).contents(PURGED);
     return mark == null
         ? Positions.NONE
         : inData.intersect(
@@ -204,18 +270,29 @@ final class SimPrimary implements SimRole {
   }
 
   private CompletableFuture<Void> synced(List<Change> changes, long through) {
-    changes.forEach(change -> host.logs().everLogged().add(SimValues.row(change)));
+    changes.stream().filter(Change.Put.class::isInstance).forEach(host::committed);
     return data.applier().apply(changes, through);
   }
 
-  /** No other task can run while a purge waits, so it gives up and is tried again. */
-  private static final class Impatient implements Throttle {
+  /** A purge that would hold up another task, or has waited long, gives up and is tried again. */
+  private final class Impatient implements Throttle {
+    private int pausesLeft = 30;
+    private boolean dawdles = world.chance(0.3);
+
     @Override
-    public void rest() {}
+    public void rest() {
+      if (dawdles && host.shard().isPresent() && !world.anyTaskWaits() && world.chance(0.1)) {
+        dawdles = false;
+        world.running().block(world.between(1, 1500));
+      }
+    }
 
     @Override
     public void pause() {
-      throw new UncheckedIOException(new IOException("The next segment is not ready"));
+      if (world.anyTaskWaits() || pausesLeft-- == 0) {
+        throw new UncheckedIOException(new IOException("The purge has waited for too long"));
+      }
+      world.running().block(Duration.ofMillis(10));
     }
   }
 

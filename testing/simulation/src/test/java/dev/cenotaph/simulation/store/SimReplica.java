@@ -3,6 +3,7 @@ package dev.cenotaph.simulation.store;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Participant;
+import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.SimLoop;
@@ -69,7 +70,7 @@ final class SimReplica implements SimRole, PrimaryLink {
     served.maintain(data, follower.silence());
     if (follower.diverged()) {
       world.require(
-          !host.primary().abandoned().isEmpty(),
+          host.shard().map(SimShard::lossAccepted).orElse(!host.primary().abandoned().isEmpty()),
           Promise.NO_FALSE_ALARM,
           "%s is told that it has diverged, though its primary has had only one history",
           host);
@@ -80,7 +81,7 @@ final class SimReplica implements SimRole, PrimaryLink {
 
   @Override
   public Subscription follow(LogMarker from, Receiver receiver) {
-    return SimStream.open(world, process.inbox(), host.primary().address(), from, receiver);
+    return SimStream.open(world, process.inbox(), source(), from, receiver);
   }
 
   @Override
@@ -89,7 +90,7 @@ final class SimReplica implements SimRole, PrimaryLink {
         .network()
         .call(
             process.inbox(),
-            host.primary().address(),
+            source(),
             SEED_DEADLINE,
             primary -> CompletableFuture.completedFuture(seedOf(primary, from)))
         .exceptionally(lost -> new Seed(null, new ReplicationException(Kind.AWAY, "No answer")))
@@ -107,6 +108,10 @@ final class SimReplica implements SimRole, PrimaryLink {
   @Override
   public void offer() {
     world.count("state: replica hears that the log is lost");
+  }
+
+  private Address<StoreProcess> source() {
+    return host.shard().map(SimShard::guessPrimary).orElse(host.primary()).address();
   }
 
   private static Seed seedOf(StoreProcess primary, LogMarker from) {

@@ -1,19 +1,21 @@
 package dev.cenotaph.simulation.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.v1.Sender;
+import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.log.ValueStore;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -23,18 +25,47 @@ import java.util.stream.Stream;
 record SimValues(Supplier<Disk> folder) implements ValueStore {
   private static final int LARGE_ONE_IN = 7;
 
-  static Write write(Row row) {
-    String text = row.id() + " " + row.subject() + " " + row.generation();
+  private static final Pattern SPELLING = Pattern.compile("<(\\d+) ([\\w-]+) (\\d+)>");
+
+  /** {@code id} is the write's among those of its sender, which may be null. */
+  static Write write(Row row, Sender sender, long id) {
+    String text = spelling(row);
     byte[] bytes = text.getBytes(UTF_8);
     Value value =
         row.id() % LARGE_ONE_IN == 0
             ? new Value.InFile(Path.of(text), bytes.length, Checksum.of(ByteBuffer.wrap(bytes)))
             : new Value.InMemory(ByteString.copyFrom(bytes));
-    return new Write(row.id(), row.subject(), row.generation(), Long.toString(row.id()), value);
+    return new Write(
+        id, row.subject(), row.generation(), Long.toString(row.id()), value, sender, null);
+  }
+
+  /** Whether both the row's record and its value have been synced. */
+  static boolean isDurable(Row row, SimDisk disk) {
+    String key = Long.toString(row.id());
+    String record = row.subject() + (char) row.generation() + (char) key.length() + key;
+    return disk.holdsDurably(record.getBytes(ISO_8859_1))
+        && disk.holdsDurably(spelling(row).getBytes(UTF_8));
+  }
+
+  /** The rows whose values are anywhere in these bytes. */
+  static Stream<Row> spelledIn(byte[] bytes) {
+    return SPELLING
+        .matcher(new String(bytes, ISO_8859_1))
+        .results()
+        .map(
+            found ->
+                new Row(
+                    Long.parseLong(found.group(1)),
+                    found.group(2),
+                    Long.parseLong(found.group(3))));
+  }
+
+  private static String spelling(Row row) {
+    return "<" + row.id() + " " + row.subject() + " " + row.generation() + ">";
   }
 
   static Row row(Write write) {
-    return new Row(write.id(), write.subject(), write.generation());
+    return new Row(Long.parseLong(write.key()), write.subject(), write.generation());
   }
 
   static Row row(Change change) {
@@ -47,17 +78,17 @@ record SimValues(Supplier<Disk> folder) implements ValueStore {
     Value value = ((Change.Put) change).value();
     return value instanceof Value.InFile side
         ? inFile(side.file().toString())
-        : parse(((Value.InMemory) value).bytes().toStringUtf8());
-  }
-
-  /** The rows of all side files, whether or not a record names them. */
-  Stream<Row> inFiles() {
-    return folder.get().list().stream().filter(name -> !name.endsWith(".new")).map(this::inFile);
+        : parse(((Value.InMemory) value).bytes().toByteArray());
   }
 
   @Override
   public void moveIn(Value.InFile staged, String name) {
-    folder.get().replace(name, staged.file().toString().getBytes(UTF_8));
+    // A real upload is renamed from another folder, so no draft may be left in this one.
+    try (Disk.File file = folder.get().draft(name)) {
+      file.append(staged.file().toString().getBytes(UTF_8));
+      file.sync();
+    }
+    folder.get().sync();
   }
 
   @Override
@@ -67,11 +98,10 @@ record SimValues(Supplier<Disk> folder) implements ValueStore {
 
   private Row inFile(String name) {
     byte[] bytes = folder.get().contents(name);
-    return bytes == null ? null : parse(new String(bytes, UTF_8));
+    return bytes == null ? null : parse(bytes);
   }
 
-  private static Row parse(String text) {
-    List<String> words = Splitter.on(' ').splitToList(text);
-    return new Row(Long.parseLong(words.get(0)), words.get(1), Long.parseLong(words.get(2)));
+  private static Row parse(byte[] value) {
+    return spelledIn(value).findFirst().orElse(null);
   }
 }

@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -22,17 +21,24 @@ final class SimWrites implements Writes<Write>, Outcomes {
   private final StoreProcess process;
   private final List<Write> writes;
   private final GroupCommit log;
+  private final Repeats repeats;
   private final Runnable admitting;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final CompletableFuture<List<Verdict>> answer = new CompletableFuture<>();
 
   SimWrites(
-      World world, StoreProcess process, List<Row> rows, GroupCommit log, Runnable admitting) {
+      World world,
+      StoreProcess process,
+      List<Write> writes,
+      GroupCommit log,
+      Repeats repeats,
+      Runnable admitting) {
+    this.repeats = repeats;
     this.world = world;
     this.process = process;
     this.log = log;
     this.admitting = admitting;
-    writes = rows.stream().map(SimValues::write).toList();
+    this.writes = writes;
   }
 
   CompletableFuture<List<Verdict>> answer() {
@@ -52,7 +58,7 @@ final class SimWrites implements Writes<Write>, Outcomes {
   @Override
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
     admitting.run();
-    var repeats = new Repeats(() -> new StoredWrites(StoredWrites.Bounds.DEFAULT));
+
     return new ClientBatch(writes, new Answers(this), log, repeats).admit(admitted, fencePosition);
   }
 
@@ -68,8 +74,11 @@ final class SimWrites implements Writes<Write>, Outcomes {
 
   @Override
   public void accepted(List<Write> durable) {
-    durable.forEach(
-        write -> give(new Verdict.Accepted(SimValues.row(write), !process.abandoned())));
+    for (Write write : durable) {
+      Row row = SimValues.row(write);
+      process.host().shard().ifPresent(shard -> shard.observer().confirmed(row));
+      give(new Verdict.Accepted(row, !process.abandoned() || process.host().shard().isPresent()));
+    }
   }
 
   @Override
@@ -80,7 +89,10 @@ final class SimWrites implements Writes<Write>, Outcomes {
   @Override
   public void turnedAway(List<Write> unjudged, TurnedAway why) {
     world.count("state: write turned away: " + why.getDetail());
-    unjudged.forEach(write -> give(new Verdict.TurnedAway(SimValues.row(write))));
+    boolean unknown = why.getCause() == TurnedAway.Cause.OUTCOME_UNKNOWN;
+    unjudged.stream()
+        .map(SimValues::row)
+        .forEach(row -> give(unknown ? new Verdict.Unknown(row) : new Verdict.TurnedAway(row)));
   }
 
   private void give(Verdict verdict) {

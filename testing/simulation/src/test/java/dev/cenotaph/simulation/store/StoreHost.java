@@ -1,8 +1,10 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.simulation.authority.Authorities;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Host;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -27,6 +30,7 @@ public final class StoreHost extends Host {
   private final List<StoreDisks> images = new ArrayList<>();
   private final List<StoreProcess> abandoned = new ArrayList<>();
   private final Set<Row> removedByPatrol = new HashSet<>();
+  private final List<SimDisk> formerLogs = new ArrayList<>();
   private final LogKeeper logs;
   private StoreDisks disks = new StoreDisks();
   private DataFolder original = DataFolder.EMPTY;
@@ -34,6 +38,7 @@ public final class StoreHost extends Host {
   private Duration longestLease = Duration.ZERO;
   private StoreProcess program;
   private Address<StoreProcess> relay;
+  private SimShard shard;
   private long rewoundAt = -1;
 
   /** {@code primary} is null unless this is a replica. */
@@ -64,6 +69,46 @@ public final class StoreHost extends Host {
     return primary;
   }
 
+  /** The shard that this node holds or replicates, if that has several copies or is to have. */
+  public Optional<SimShard> shard() {
+    return primary == null ? Optional.ofNullable(shard) : primary.shard();
+  }
+
+  void join(SimShard joined) {
+    shard = joined;
+  }
+
+  /** Says that a record has reached this node's engine, or is on its way there. */
+  void committed(Change change) {
+    logs.everLogged().add(SimValues.row(change));
+    shard().ifPresent(held -> held.observer().committed(change.offset(), SimValues.row(change)));
+  }
+
+  /** Whether any log disk that the node has had holds the row durably. */
+  public boolean hasSynced(Row row) {
+    return SimValues.isDurable(row, disks.log)
+        || formerLogs.stream().anyMatch(log -> SimValues.isDurable(row, log))
+        || abandoned.stream().anyMatch(twin -> SimValues.isDurable(row, twin.disks().log));
+  }
+
+  /** Restarts on an empty log disk, or one from an image, and perhaps on that one's other disks. */
+  public void replaceLog(boolean old, boolean everything, Duration downtime) {
+    StoreDisks other = old && !images.isEmpty() ? world.pick(images) : new StoreDisks();
+    dropLog(downtime);
+    disks.log = other.log.afterCrash(world);
+    if (everything) {
+      disks.data = other.data;
+      disks.backups = other.backups;
+      disks.fences = other.fences.afterCrash(world);
+    }
+  }
+
+  void dropLog(Duration downtime) {
+    rewind(downtime);
+    formerLogs.add(disks.log);
+    disks.log = SimDisk.writingInAnyOrder();
+  }
+
   public Ailments ailments() {
     return ailments;
   }
@@ -82,6 +127,19 @@ public final class StoreHost extends Host {
 
   public Address<StoreProcess> address() {
     return new Address<>(name(), () -> program);
+  }
+
+  /** Some callers are still connected to a process that has been replaced. */
+  public Address<StoreProcess> anyProcess() {
+    List<StoreProcess> old =
+        abandoned.isEmpty()
+            ? List.of()
+            : abandoned.stream().filter(twin -> twin.inbox().process().alive()).toList();
+    if (old.isEmpty() || world.chance(0.5)) {
+      return address();
+    }
+    StoreProcess twin = world.pick(old);
+    return new Address<>(name(), () -> twin);
   }
 
   /** Processes, alive or not, whose place was taken by a copy of this machine. */
@@ -172,7 +230,12 @@ public final class StoreHost extends Host {
 
   /** Takes effect at the next start. */
   public void setLease(Lease lease) {
-    identity = new Identity(identity.clusterId(), identity.store().with(lease), identity.shard());
+    setStore(identity.store().with(lease));
+  }
+
+  /** Takes effect at the next start. */
+  public void setStore(StoreSpec spec) {
+    identity = new Identity(identity.clusterId(), spec, identity.shard(), identity.node());
   }
 
   /** Whether a process may have served at this time, on a lease, after its duplicate took over. */

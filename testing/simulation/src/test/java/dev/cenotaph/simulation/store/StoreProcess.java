@@ -7,16 +7,20 @@ import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.simulation.authority.SimLink;
 import dev.cenotaph.simulation.world.Endpoint;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.copies.CopyLog;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The production {@link Participant}, write log and replication around a stand-in engine. */
@@ -46,7 +50,7 @@ public final class StoreProcess implements Endpoint {
     readLoop = process.loop("reads");
     role = host.primary() == null ? new SimPrimary(world, this) : new SimReplica(world, this);
     engine = new SimEngine(world, disks, host.ailments(), host.removedByPatrol());
-    data = new SimData(world, engine, disks, engineLoop, role.values());
+    data = new SimData(world, engine, disks, engineLoop, role.values(), host::committed);
     inbox.execute(this::start);
   }
 
@@ -97,18 +101,49 @@ public final class StoreProcess implements Endpoint {
 
   /** {@code served} runs at the moment that the gate lets any of the writes in. */
   public CompletableFuture<List<Verdict>> write(List<Row> writes, Runnable served) {
-    return asPrimary().write(writes, served);
+    return asPrimary()
+        .write(writes.stream().map(row -> SimValues.write(row, null, row.id())).toList(), served);
+  }
+
+  /** The same, for writes whose ids count up from the sender's first unsettled one. */
+  public CompletableFuture<List<Verdict>> write(List<Row> rows, Sender sender, Runnable served) {
+    return asPrimary()
+        .write(
+            IntStream.range(0, rows.size())
+                .mapToObj(i -> SimValues.write(rows.get(i), sender, sender.getSettledBelow() + i))
+                .toList(),
+            served);
+  }
+
+  /** Null on a replica, and until the process has started. */
+  public CopyLog copyLog() {
+    return role instanceof SimPrimary primary ? primary.copyLog() : null;
+  }
+
+  /** How the shard's state names this process, or null until it has started. */
+  public CopyProcess asCopy() {
+    return participant == null
+        ? null
+        : CopyProcess.newBuilder()
+            .setNode(identity.node())
+            .setBootId(participant.shard().bootId())
+            .setLogId(copyLog().log() == null ? 0 : copyLog().log().id())
+            .build();
   }
 
   /** {@code served} runs at the moment that the gate lets the read in. */
   public CompletableFuture<List<Row>> read(String subject, Runnable served) {
+    CompletableFuture<Void> leads = role.confirmPrimary();
+    if (leads.isCompletedExceptionally()) {
+      return leads.thenApply(never -> List.of());
+    }
     return participant
         .gate()
         .read(
             filter -> {
               served.run();
-              return data.applier()
-                  .caughtUp()
+              return leads
+                  .thenCompose(confirmed -> data.applier().caughtUp())
                   .thenApplyAsync(
                       caughtUp ->
                           engine.rows().get(subject).stream()

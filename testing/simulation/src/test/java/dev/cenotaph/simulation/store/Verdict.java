@@ -12,4 +12,7 @@ public sealed interface Verdict {
   record Declined(Row row, Refused refused, StoreProcess by) implements Verdict {}
 
   record TurnedAway(Row row) implements Verdict {}
+
+  /** The write may or may not be stored. */
+  record Unknown(Row row) implements Verdict {}
 }

@@ -5,8 +5,11 @@ import com.google.common.collect.Multiset;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.store.replication.NotPrimaryException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -34,10 +37,12 @@ public final class Network {
           Unanswered.class,
           UnavailableException.class,
           ConflictException.class,
-          GateClosedException.class);
+          GateClosedException.class,
+          NotPrimaryException.class);
 
   private final World world;
   private final Multiset<Link> cuts = HashMultiset.create();
+  private final Map<Link, Long> lastInOrderAt = new HashMap<>();
 
   Network(World world) {
     this.world = world;
@@ -60,9 +65,20 @@ public final class Network {
   }
 
   public <T extends Endpoint> void send(SimLoop from, Address<T> to, Consumer<T> message) {
+    send(from, to, false, message);
+  }
+
+  /** As on a connection: only a fault lets a message overtake an earlier one. */
+  public <T extends Endpoint> void sendInOrder(SimLoop from, Address<T> to, Consumer<T> message) {
+    send(from, to, true, message);
+  }
+
+  private <T extends Endpoint> void send(
+      SimLoop from, Address<T> to, boolean inOrder, Consumer<T> message) {
     carry(
         from,
         to.host(),
+        inOrder,
         () -> {
           T listener = to.listener().get();
           if (listener != null) {
@@ -72,7 +88,7 @@ public final class Network {
   }
 
   public void reply(SimLoop from, SimLoop to, Runnable message) {
-    carry(from, to.process().host(), () -> to.arrive(message));
+    carry(from, to.process().host(), false, () -> to.arrive(message));
   }
 
   /** A request and its answer, which completes on the caller's loop. */
@@ -115,7 +131,7 @@ public final class Network {
     }
   }
 
-  private void carry(SimLoop from, String to, Runnable arrival) {
+  private void carry(SimLoop from, String to, boolean inOrder, Runnable arrival) {
     Weather weather = world.weather();
     if (!cuts.isEmpty() && cuts.contains(new Link(from.process().host(), to))) {
       return;
@@ -132,7 +148,10 @@ public final class Network {
       world.count("fault: message late");
       world.after(world.between(5, 4000), arrival);
     } else {
-      world.at(world.now() + world.random().nextInt(50_000, 1_500_000), arrival);
+      long at = world.now() + world.random().nextInt(50_000, 1_500_000);
+      world.at(
+          inOrder ? lastInOrderAt.merge(new Link(from.process().host(), to), at, Math::max) : at,
+          arrival);
     }
   }
 }

@@ -25,7 +25,14 @@ public enum Promise {
   SHORT_LOG_STAYS_OUT,
   /** A primary stays out only if its log was taken or outrun. No crash, trim or purge does that. */
   SOUND_LOG_SERVES,
-  /** Once faults heal, a replica holds no live row that its primary lacks. */
+  /** No write is confirmed, or reaches any engine, before two copies have synced it. */
+  COMMITTED_IS_ON_TWO_DISKS,
+  /** Engines never get two different records at one offset of a shard. */
+  ONE_RECORD_AT_AN_OFFSET,
+  /** A shard stops only when a member of its in-sync set has lost its disk, and it says why. */
+  STOPS_ONLY_FOR_A_LOST_DISK,
+  NO_TAKEOVER_WITHOUT_A_FAULT,
+  /** Once faults heal, a replica or a copy holds no live row that its primary lacks. */
   REPLICA_MATCHES_PRIMARY,
   /** A generation rises only if an operator asked for that very step, and the intent is saved. */
   ONLY_WHAT_WAS_ASKED,

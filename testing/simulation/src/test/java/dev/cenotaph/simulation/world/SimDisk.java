@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A folder in memory. A crash keeps what was synced, and drops or tears the rest, be it bytes or
@@ -29,6 +30,8 @@ public final class SimDisk implements Disk {
     boolean anyOrder;
     boolean full;
     int syncsLeft = Integer.MAX_VALUE;
+    SimLoop writer;
+    Runnable delay;
   }
 
   private final Device device;
@@ -147,6 +150,19 @@ public final class SimDisk implements Disk {
     device.syncsLeft = syncs;
   }
 
+  /** Runs {@code delay} before each sync, for as long as the writer's process lives. */
+  public void delaySyncs(SimLoop writer, Runnable delay) {
+    device.writer = writer;
+    device.delay = delay;
+  }
+
+  /** The present bytes of every file, in this folder and those inside it. */
+  public Stream<byte[]> allContents() {
+    return Stream.concat(
+        files.values().stream().map(SimFile::bytes),
+        folders.values().stream().flatMap(SimDisk::allContents));
+  }
+
   /** Lets a check run code that syncs, without bringing a power cut nearer. */
   public <T> T inspect(Supplier<T> check) {
     int syncsLeft = device.syncsLeft;
@@ -193,7 +209,14 @@ public final class SimDisk implements Disk {
   }
 
   private void usePower() {
+    if (device.writer != null) {
+      device.delay.run();
+    }
     if (device.syncsLeft-- <= 0) {
+      if (device.writer != null) {
+        // A future may swallow the error.
+        device.writer.cutPower();
+      }
       throw new PowerCut();
     }
   }

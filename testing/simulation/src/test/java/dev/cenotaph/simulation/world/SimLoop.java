@@ -36,6 +36,29 @@ public final class SimLoop implements Loop {
     pausedUntil = Math.max(pausedUntil, world.now() + time.toNanos());
   }
 
+  /**
+   * Blocks this loop's running task, as a sync does, while every other loop goes on. Locks keep
+   * nobody out meanwhile, because all loops share one real thread.
+   */
+  public void block(Duration time) {
+    world.waitInTask(time);
+    if (!process.alive()) {
+      throw new SimDisk.PowerCut();
+    }
+  }
+
+  /** Whether a task has begun and not ended. */
+  public boolean inTask() {
+    return inTask;
+  }
+
+  void cutPower() {
+    if (process.alive()) {
+      world.note("fault: power cut during a sync", name);
+      process.kill();
+    }
+  }
+
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
@@ -57,7 +80,7 @@ public final class SimLoop implements Loop {
   /** Every loop shares one real thread here, so what counts is whose task is running. */
   @Override
   public void checkOnLoop() {
-    if (!inTask) {
+    if (world.running() != this) {
       var bug = new IllegalStateException("Only " + name + " may make this call");
       world.fail(Promise.NO_CRASH, bug.getMessage(), bug);
       throw bug;
@@ -111,14 +134,15 @@ public final class SimLoop implements Loop {
       return;
     }
     inTask = true;
+    world.setRunning(this);
     try {
       tasks.remove().run();
     } catch (SimDisk.PowerCut cut) {
-      world.note("fault: power cut during a sync", name);
-      process.kill();
+      cutPower();
     } catch (RuntimeException e) {
       world.fail(Promise.NO_CRASH, name + " threw " + e, e);
     }
+    world.setRunning(null);
     inTask = false;
     stepping = false;
     if (!tasks.isEmpty()) {

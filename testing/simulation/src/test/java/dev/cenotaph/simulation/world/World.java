@@ -31,6 +31,8 @@ public final class World {
   private final Multiset<String> counts = HashMultiset.create();
   private Weather weather = Weather.CALM;
   private Violation violation;
+  private SimLoop running;
+  private int waits;
   private long now;
   private long lastId;
   private long steps;
@@ -103,18 +105,55 @@ public final class World {
   public boolean runUntil(BooleanSupplier goal, Duration limit) {
     long end = now + limit.toNanos();
     while (violation == null && !goal.getAsBoolean()) {
-      if (events.isEmpty() || events.peek().at > end) {
-        now = end;
+      if (!stepUntil(end)) {
         return false;
       }
-      Event event = events.remove();
-      now = event.at;
-      steps++;
-      digest = digest * 31 + (event.at ^ event.order);
-      event.action.run();
-      invariants.forEach(Runnable::run);
     }
     throwIfBroken();
+    return true;
+  }
+
+  /**
+   * Runs the world on from inside a task. Waits end in the reverse of the order that they began.
+   */
+  void waitInTask(Duration time) {
+    SimLoop waiting = running;
+    running = null;
+    waits++;
+    long end = now + time.toNanos();
+    boolean more = true;
+    while (more && violation == null) {
+      more = stepUntil(end);
+    }
+    waits--;
+    running = waiting;
+  }
+
+  /** Whether any task is waiting, which a wait that began now would hold up. */
+  public boolean anyTaskWaits() {
+    return waits > 0;
+  }
+
+  /** The loop whose task is running, or null. */
+  public SimLoop running() {
+    return running;
+  }
+
+  void setRunning(SimLoop loop) {
+    running = loop;
+  }
+
+  private boolean stepUntil(long end) {
+    if (events.isEmpty() || events.peek().at > end) {
+      now = Math.max(now, end);
+      return false;
+    }
+    Event event = events.remove();
+    now = event.at;
+    steps++;
+    digest = digest * 31 + (event.at ^ event.order);
+    event.action.run();
+    invariants.forEach(Runnable::run);
     return true;
   }
 
@@ -143,6 +182,11 @@ public final class World {
   public void note(String kind, Object... details) {
     count(kind);
     digest = digest * 31 + kind.hashCode();
+    trace(kind, details);
+  }
+
+  /** Traces something, and does not count it. */
+  public void trace(String kind, Object... details) {
     if (tracer != null) {
       String text = Stream.of(details).map(String::valueOf).collect(Collectors.joining(" "));
       tracer.accept(String.format("%11.6f %s %s", now / 1e9, kind, text.replace('\n', ' ')));
