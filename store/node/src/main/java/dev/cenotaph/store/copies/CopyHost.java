@@ -1,9 +1,13 @@
 package dev.cenotaph.store.copies;
 
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.Lineage;
 
 /** What a copy asks of the node around it. Any of its loops may call. */
 public interface CopyHost {
+  /** Tells of the shard's newest state, before the copy acts on it. It must not block. */
+  default void heard(ShardState state) {}
+
   /** The data is about to take records of this lineage's later epochs. It may wait for the disk. */
   void follow(Lineage lineage);
 

@@ -90,6 +90,7 @@ public final class CopyLog implements FeedSource, AutoCloseable {
       return;
     }
     state = newer;
+    links.host().heard(newer);
     boolean alone =
         newer.getInSyncCount() == 1 && newer.getInSync(0).getNode().equals(identity.node());
     if (!alone) {

@@ -60,11 +60,20 @@ public final class Peers {
 
   public void learn(StoreShards shards) {
     heard.put(shards.getStore(), shards);
-    if (shards.getStore().equals(store.name())
-        && shards.getShardsList().stream().anyMatch(shard -> shard.getCopiesCount() > 1)) {
-      replicated = true;
+    if (shards.getStore().equals(store.name())) {
+      shards.getShardsList().forEach(this::learnOwn);
     }
     listeners.forEach(Runnable::run);
+  }
+
+  /**
+   * Takes the state of one of this store's shards. A copy can hear that it has been given others,
+   * and stop writing alone, before the map says so.
+   */
+  public void learnOwn(ShardState shard) {
+    if (shard.getCopiesCount() > 1) {
+      replicated = true;
+    }
   }
 
   /** Runs the listener, which must not block, after each change. The result removes it. */

@@ -18,6 +18,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   public void close() {
     closed = true;
     lines.values().forEach(Line::close);
+    // The network thread is stopped next, and must first have closed the connections.
+    lines.values().forEach(Line::awaitClosed);
   }
 
   private final class Line extends ClientCall.Listener<SendReply> {
@@ -96,6 +99,20 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     synchronized void close() {
       if (channel != null) {
         channel.shutdownNow();
+      }
+    }
+
+    void awaitClosed() {
+      ManagedChannel closing;
+      synchronized (this) {
+        closing = channel;
+      }
+      try {
+        if (closing != null) {
+          closing.awaitTermination(1, TimeUnit.SECONDS);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
       }
     }
   }

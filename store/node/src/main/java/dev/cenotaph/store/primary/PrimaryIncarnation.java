@@ -9,6 +9,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.copies.CopyHost;
 import dev.cenotaph.store.copies.CopyLog;
@@ -65,6 +66,11 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
     link = new GrpcCopyLink(context, network, log::disconnected);
     reseed = new Reseed(context);
     log.start(new CopyLog.Links(store, store.fencing(), store.fencing().shard(), link, this));
+  }
+
+  @Override
+  public void heard(ShardState state) {
+    context.peers().learnOwn(state);
   }
 
   @Override
