@@ -70,11 +70,23 @@ final class Business implements AutoCloseable {
 
   /** Gives a customer more rows in one store. */
   void serve(Customer customer, String storeName, int rows) {
-    StoreSpec store =
-        primaries.stream().filter(s -> s.name().equals(storeName)).findFirst().orElseThrow();
     for (int i = 0; i < rows; i++) {
-      write(store, customer);
+      write(spec(storeName), customer);
     }
+  }
+
+  /** Starts writing to one store as fast as it confirms, for each customer in turn. */
+  Rush startRush(String storeName, List<Customer> customers) {
+    return Rush.start(
+        store(storeName),
+        () -> {
+          int number = serial.incrementAndGet();
+          return customers.get(number % customers.size()).row(spec(storeName), number);
+        });
+  }
+
+  private StoreSpec spec(String store) {
+    return primaries.stream().filter(s -> s.name().equals(store)).findFirst().orElseThrow();
   }
 
   void startTraffic(List<Customer> customers) {

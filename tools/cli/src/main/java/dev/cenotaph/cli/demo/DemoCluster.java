@@ -6,8 +6,10 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.LocalNode;
+import dev.cenotaph.launcher.NodeFolder;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +57,20 @@ final class DemoCluster {
 
   void kill(String node) {
     cluster().node(node).kill();
+  }
+
+  /** Kills a node and deletes all that it stored. */
+  synchronized void destroy(String node) throws IOException {
+    kill(node);
+    NodeFolder folder = cluster().node(node).folder();
+    for (Path stored :
+        List.of(folder.data(), folder.log(), folder.backups(), folder.auditSpool())) {
+      FileTrees.delete(stored);
+    }
+  }
+
+  List<String> nodesOf(String store) {
+    return cluster().layout().cluster().map().nodesOf(store).stream().map(NodeSpec::name).toList();
   }
 
   synchronized void restore(String node) throws IOException {

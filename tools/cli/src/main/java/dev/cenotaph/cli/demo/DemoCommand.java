@@ -6,6 +6,7 @@ import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description = {
-      "Start a throw-away cluster, and watch erasures survive a race, an outage and a restore.",
+      "Start a throw-away cluster, and watch erasures survive a race, an outage and a restore, and the ledger the loss of its primary.",
       "Every step is checked. It exits with 1 if a check fails."
     },
     footer = {"%nExamples:", "  cenotaph demo", "  cenotaph demo --keep --base-port 7400"})
@@ -38,12 +39,12 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Topology topology = Topology.standard();
+    Topology topology = Topology.standard().withCopies(Story.PRIMARY, StoreSpec.REPLICATED);
     Plan plan = new Plan(topology, basePort == null ? Ports.findFree(topology) : basePort);
     Narrator narrator = new Narrator(spec.commandLine().getOut());
     DemoCluster demoCluster = new DemoCluster(keep);
     try (ExitGuard ignored = new ExitGuard(demoCluster::clear)) {
-      narrator.chapter("Start 3 authority nodes and 14 stores, each its own process");
+      narrator.chapter("Start 3 authority nodes and 14 stores, the ledger with three copies");
       Layout layout = demoCluster.open(plan);
       narrator.say(
           "%d processes are serving, with their files in %s.", layout.nodes().size(), layout.dir());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
+import dev.cenotaph.cli.remote.ShardStatus;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -61,6 +62,11 @@ final class Operator implements AutoCloseable {
     List<JsonNode> events = new ArrayList<>();
     api.audit(customer.id(), events::add);
     return events.stream().filter(event -> event.path("type").asText().equals(type)).toList();
+  }
+
+  /** The first shard of a store, which is the only one in the demo. */
+  ShardStatus shard(String store) throws IOException {
+    return ShardStatus.of(api, store).get(0);
   }
 
   /** A figure from a store node's status, such as {@code applied_offset}. */

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.demo;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.v1.Erasure;
 import java.io.IOException;
+import java.util.List;
 
 /** The demo's chapters on what follows a complete erasure: a planted row, and the purge. */
 record PatrolChapters(
@@ -31,10 +32,10 @@ record PatrolChapters(
 
   void purge(String primary, Customer bystander) throws IOException {
     narrator.chapter("The bytes go too");
-    Tampering files = new Tampering(demoCluster.config(primary + "-0"));
+    List<String> nodes = demoCluster.nodesOf(primary);
     narrator.check(
-        files.logNames(erased),
-        "The name %s is still in the %s's log files.",
+        logsNaming(erased, nodes) == nodes.size(),
+        "The name %s is still in the log files of all the %s's copies.",
         erased.name(),
         primary);
     operator.api().purge(null);
@@ -45,9 +46,17 @@ record PatrolChapters(
             erasure().getStoresMap().values().stream()
                 .allMatch(store -> store.getPurgedAtMs() != 0));
     narrator.check(
-        !files.logNames(erased) && files.logNames(bystander),
-        "Every store reports a purge. The name has left that log, and %s's has not.",
+        logsNaming(erased, nodes) == 0 && logsNaming(bystander, nodes) == nodes.size(),
+        "Every store reports a purge. The name has left those logs, and %s's has not.",
         bystander.name());
+  }
+
+  private int logsNaming(Customer customer, List<String> nodes) throws IOException {
+    int logs = 0;
+    for (String node : nodes) {
+      logs += new Tampering(demoCluster.config(node)).logNames(customer) ? 1 : 0;
+    }
+    return logs;
   }
 
   private Erasure erasure() throws IOException {

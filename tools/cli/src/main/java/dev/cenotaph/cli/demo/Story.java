@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The demo's steps. Two customers are erased, while all the others carry on. */
 final class Story {
-  private static final String PRIMARY = "ledger";
+  static final String PRIMARY = "ledger";
   private static final String REPLICA = "ledger-replica-a";
   private static final String STOPPED_STORE = "search";
   private static final int ROWS_PER_STORE = 3;
@@ -54,6 +54,7 @@ final class Story {
     PatrolChapters aftercare = new PatrolChapters(narrator, demoCluster, operator, first);
     aftercare.plant(REPLICA);
     aftercare.purge(PRIMARY, bystanders.get(0));
+    new TakeoverChapter(narrator, demoCluster, operator, business, PRIMARY).tell(bystanders, first);
     proof();
     new ProofChapter(narrator, operator.api()).show(first, second);
   }
@@ -159,7 +160,7 @@ final class Story {
     String node = node(REPLICA);
     demoCluster.kill(node);
     demoCluster.restore(node);
-    long primaryEnd = operator.figure(node(PRIMARY), "durable_offset");
+    long primaryEnd = operator.figure(node(PRIMARY), "applied_offset");
     demoCluster.start(node);
     LongAdder reads = new LongAdder();
     LongAdder rowsServed = new LongAdder();

@@ -19,11 +19,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What someone with a login on a key-value node's machine can do to its files. */
+/** What someone with a login on a key-value node's machine can do to its first shard's files. */
 record Tampering(NodeConfig node) {
   /** Only while the node is stopped. */
   void plantRowOf(Customer customer) throws IOException {
-    Path data = new DataFolder(Layout.of(node).data()).current();
+    Path data = new DataFolder(Layout.of(node, 0).data()).current();
     Value name = new Value.InMemory(ByteString.copyFromUtf8(customer.name()));
     try (JournaledEngine engine = JournaledEngine.open(data, Engines.of(StoreKind.KEY_VALUE))) {
       long offset = engine.marker().offset() + 1;
@@ -39,7 +39,7 @@ record Tampering(NodeConfig node) {
   /** Whether the name can be read in a primary's write log, which is not compressed. */
   boolean logNames(Customer customer) throws IOException {
     byte[] name = customer.name().getBytes(StandardCharsets.UTF_8);
-    try (Stream<Path> files = Files.list(Layout.of(node).writes())) {
+    try (Stream<Path> files = Files.list(Layout.of(node, 0).writes())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         try {
           if (Bytes.indexOf(Files.readAllBytes(file), name) >= 0) {
