@@ -72,6 +72,14 @@ final class Election {
   private Stage stage = Stage.IDLE;
   private long claimed;
   private long claimedAtNanos;
+
+  /**
+   * The version of the state in which this copy last won. While the state stays that, no set has
+   * been accepted and nothing committed, so the copy may win again though its witnesses have
+   * restarted.
+   */
+  private long wonAtVersion;
+
   private boolean acceptsLoss;
   private boolean reporting;
   private long gapSinceNanos;
@@ -149,18 +157,21 @@ final class Election {
       return;
     }
     stage = Stage.CLAIMING;
-    long before = owner.state().getEpoch();
+    ShardState before = owner.state();
     var claim = ShardChange.Claim.newBuilder().setBy(peers.self());
     owner.change(ShardChange.newBuilder().setClaim(claim)).thenRun(() -> claimed(before));
   }
 
-  private void claimed(long before) {
+  private void claimed(ShardState before) {
     ShardState state = owner.state();
     stage = Stage.IDLE;
-    if (state.getEpoch() > before
+    if (state.getEpoch() > before.getEpoch()
         && state.getEpoch() == owner.epoch()
         && state.getClaimant().equals(peers.self())) {
       LOG.info("Claimed epoch {} of shard {}", state.getEpoch(), peers.shard());
+      if (wonAtVersion == before.getVersion() && state.getVersion() == wonAtVersion + 1) {
+        wonAtVersion++;
+      }
       stage = Stage.SEALING;
       claimed = state.getEpoch();
       claimedAtNanos = loop.nanos();
@@ -200,6 +211,7 @@ final class Election {
     if (wins(own, seals.values())) {
       stage = Stage.IDLE;
       rest();
+      wonAtVersion = owner.state().getVersion();
       owner.won(claimed);
     } else if (coverage(seals.values()).isComplete()) {
       stage = Stage.IDLE;
@@ -214,7 +226,8 @@ final class Election {
   private boolean wins(Answer own, Collection<Answer> answers) {
     List<Answer> noBetter =
         answers.stream().filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0).toList();
-    return acceptsLoss || coverage(noBetter).isComplete();
+    boolean wonBefore = wonAtVersion == owner.state().getVersion();
+    return acceptsLoss || wonBefore || coverage(noBetter).isComplete();
   }
 
   private Coverage coverage(Collection<Answer> answers) {
