@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.ChangeSink;
 import dev.cenotaph.store.log.GroupCommit;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.FeedSource;
 import dev.cenotaph.store.replication.LogRegistry;
@@ -20,6 +21,7 @@ import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.CopyMessage;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -289,6 +291,20 @@ public final class CopyLog implements FeedSource, AutoCloseable {
             role.election().acceptLoss();
           }
         });
+  }
+
+  /**
+   * The id that a log may keep when it is rebuilt from a primary's backup, which ends at this
+   * offset. It keeps its own if following that primary would have led to the same place. Under a
+   * new one the copy counts as a lost disk, and one more crash could stop the shard. Call it once
+   * the log has stopped moving.
+   */
+  public OptionalLong idAfterSeed(Lineage primary, long end) {
+    if (log == null || log.tailDamage() != null || log.epochNumber() > primary.newest().number()) {
+      return OptionalLong.empty();
+    }
+    Fork fork = Fork.of(log.epochs(), log.durableOffset(), primary.spans());
+    return fork != null && fork.end() < end ? OptionalLong.of(log.id()) : OptionalLong.empty();
   }
 
   /** Hands the shard over if it leads. Once this completes, it starts no task on any loop. */

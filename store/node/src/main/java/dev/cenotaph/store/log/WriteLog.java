@@ -10,6 +10,7 @@ import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -70,7 +71,7 @@ public final class WriteLog implements AutoCloseable {
 
   /** The marker of a history that starts after this offset. */
   public static LogMarker newHistory(long after, RandomGenerator random) {
-    return new LogMarker(random.nextLong() | 1, after);
+    return new LogMarker(newId(random), after);
   }
 
   /**
@@ -81,20 +82,32 @@ public final class WriteLog implements AutoCloseable {
    */
   public static void create(
       LogFolder place, LogMarker start, Lineage earlier, RandomGenerator random) {
-    create(place, new History.Epoch(start.logId(), start.offset(), 0), earlier, random);
+    create(place, new History.Epoch(start.logId(), start.offset(), 0), earlier, newId(random));
   }
 
-  /** Creates an empty log that continues the last epoch of another copy's lineage. */
-  public static void createAtEndOf(Lineage lineage, LogFolder place, RandomGenerator random) {
+  /**
+   * Creates an empty log that continues the last epoch of another copy's lineage.
+   *
+   * @param id of the log that it replaces, if it may stand for that one in a takeover
+   */
+  public static void createAtEndOf(
+      Lineage lineage, LogFolder place, OptionalLong id, RandomGenerator random) {
     Lineage.Span last = lineage.newest();
-    create(place, new History.Epoch(last.epochId(), last.last(), last.number()), lineage, random);
+    create(
+        place,
+        new History.Epoch(last.epochId(), last.last(), last.number()),
+        lineage,
+        id.orElseGet(() -> newId(random)));
   }
 
-  private static void create(
-      LogFolder place, History.Epoch first, Lineage earlier, RandomGenerator random) {
+  private static long newId(RandomGenerator random) {
+    return random.nextLong() | 1;
+  }
+
+  private static void create(LogFolder place, History.Epoch first, Lineage earlier, long id) {
     String draftName = place.name() + ".new";
     Disk draft = place.parent().folder(draftName);
-    var history = new History(History.FORMAT, random.nextLong() | 1, List.of(first));
+    var history = new History(History.FORMAT, id, List.of(first));
     SegmentFile.create(draft, history.logId(), 1, SegmentFile.FIRST_FRAME);
     history.write(draft);
     earlier.write(draft);
@@ -201,7 +214,7 @@ public final class WriteLog implements AutoCloseable {
     return committed.get();
   }
 
-  /** Drawn when the log was created, so it tells a log from the one that replaces it. */
+  /** Tells a log from one that replaces it and may lack its committed records. */
   public long id() {
     return history.logId();
   }

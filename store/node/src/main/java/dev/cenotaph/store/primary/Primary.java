@@ -183,7 +183,7 @@ public final class Primary implements NodeRole {
       LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
       reopenAfter(() -> PrimaryFiles.wipe(context));
     } else if (seeded != null) {
-      reopenAfter(() -> Reseed.swapIn(context, seeded));
+      reopenAfter(() -> Reseed.swapIn(context, seeded, current.log()));
     }
     WriteLog log = current.log().log();
     StoreIncarnation store = current.store();

@@ -5,6 +5,7 @@ import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Folders;
@@ -124,7 +125,7 @@ final class Reseed implements AutoCloseable {
    * Once the data and the log are closed. The old log goes first and the new one comes last, so a
    * crash on the way leaves a copy with no log, which counts for nothing and seeds again.
    */
-  static void swapIn(CopyContext context, Lineage primary) throws IOException {
+  static void swapIn(CopyContext context, Lineage primary, CopyLog old) throws IOException {
     LogMarker own = context.data().marker();
     if (!primary.includesRecordsOf(own)) {
       try (JournaledEngine engine = context.openEngine()) {
@@ -144,7 +145,8 @@ final class Reseed implements AutoCloseable {
       engine.checkpoint(start);
       context.backups().take(engine, start);
     }
-    WriteLog.createAtEndOf(lineage, context.layout().writeLog(), new SecureRandom());
+    WriteLog.createAtEndOf(
+        lineage, context.layout().writeLog(), old.idAfterSeed(primary, end), new SecureRandom());
   }
 
   @Override
