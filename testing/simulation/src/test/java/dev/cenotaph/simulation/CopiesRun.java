@@ -26,16 +26,16 @@ final class CopiesRun {
   private long seenVersion;
   private long seenAt;
 
-  CopiesRun(Simulation run, ShardChecks checks) {
+  CopiesRun(Simulation run) {
     this.run = run;
-    this.checks = checks;
+    checks = run.copies();
     world = run.world();
     shard = run.cluster().shard().orElseThrow();
   }
 
   void run() {
     var workload = new Workload(run);
-    var ofCopies = new CopyFaults(run, checks);
+    var ofCopies = new CopyFaults(run);
     var faults = new Faults(run, ofCopies);
     boolean calm = world.chance(0.03);
     world.pass(world.between(300, 2500));
@@ -50,16 +50,21 @@ final class CopiesRun {
     workload.stop();
     ofCopies.heal();
     faults.heal();
+    converge();
+    long epoch = shard.state().getEpoch();
+    world.require(
+        !calm || epoch == 1, Promise.NO_TAKEOVER_WITHOUT_A_FAULT, "It is in epoch %d", epoch);
+    world.throwIfBroken();
+  }
+
+  /** Once faults have healed, waits for three copies in sync, each with all that was committed. */
+  void converge() {
     seenAt = world.now();
     watchForStop();
     var convergence = new Convergence(run);
     convergence.eventually(Promise.CONVERGES, this::unwell);
     run.converge();
     convergence.eventually(Promise.NO_WRITE_IS_LOST, checks::lostCommit);
-    long epoch = shard.state().getEpoch();
-    world.require(
-        !calm || epoch == 1, Promise.NO_TAKEOVER_WITHOUT_A_FAULT, "It is in epoch %d", epoch);
-    world.throwIfBroken();
   }
 
   private Optional<String> unwell() {

@@ -2,7 +2,7 @@ package dev.cenotaph.simulation;
 
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.simulation.Faults.Fault;
-import dev.cenotaph.simulation.checks.ShardChecks;
+import dev.cenotaph.simulation.store.Dam;
 import dev.cenotaph.simulation.store.SimShard;
 import dev.cenotaph.simulation.store.SimShard.Step;
 import dev.cenotaph.simulation.store.StoreHost;
@@ -10,6 +10,7 @@ import dev.cenotaph.simulation.world.Host;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.copies.CopyLog;
+import dev.cenotaph.store.v1.CopyMessage.KindCase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,15 +27,14 @@ final class CopyFaults {
   private final World world;
   private final Cluster cluster;
   private final SimShard shard;
-  private final ShardChecks checks;
+
   private final List<Blow> blows = new ArrayList<>();
   private final List<Blow> chosen = new ArrayList<>();
   private StoreHost onOldDisk;
   private CopyProcess lastOnCurrentDisk;
   private boolean healed;
 
-  CopyFaults(Simulation run, ShardChecks checks) {
-    this.checks = checks;
+  CopyFaults(Simulation run) {
     world = run.world();
     cluster = run.cluster();
     shard = cluster.shard().orElseThrow();
@@ -46,13 +46,21 @@ final class CopyFaults {
     add("copy is cut off from one other", copy -> cut(copy, List.of(world.pick(shard.copies()))));
     add("copy is cut off from the authority", copy -> cut(copy, cluster.authorities().hosts()));
     add("copy is cut off from everyone", copy -> cut(copy, cluster.hosts()));
+    add("copy's messages are held up", copy -> dam(at -> at.from() == copy && at.to() != null));
+    add("copy's link is held up", this::damLink);
+    add("one kind of message is held up", this::damKind);
+    add("copy's proposals are held up", copy -> dam(at -> at.from() == copy && at.to() == null));
+    add("copy's news is held up", copy -> dam(at -> at.from() == null && at.to() == copy));
+    add(
+        "connections to a copy break",
+        copy -> shard.copies().forEach(any -> disconnect(any, copy)));
     add("copy's disk is slow", this::slowDown);
     add(
         "all copies crash",
         copy -> shard.copies().forEach(any -> any.crash(world.between(5, 500))));
     blows.add(new Blow("power cut armed for a copy's log", this::doom));
     blows.add(new Blow("copy stops cleanly", this::stop));
-    blows.add(new Blow("copy's connection breaks", this::disconnect));
+    blows.add(new Blow("copy's connection breaks", copy -> disconnect(copy, victim())));
     blows.add(new Blow("copy's old disk", copy -> replaceLog(copy, true)));
     blows.add(new Blow("copy's empty disk", copy -> replaceLog(copy, false)));
     blows.add(new Blow("copy is cloned", this::duplicate));
@@ -70,6 +78,7 @@ final class CopyFaults {
 
   void heal() {
     healed = true;
+    shard.openDams();
   }
 
   private void add(String name, Consumer<StoreHost> strike) {
@@ -142,6 +151,28 @@ final class CopyFaults {
     }
   }
 
+  private void dam(Predicate<Dam.Passage> blocks) {
+    world.after(spell(), shard.dam(blocks)::open);
+  }
+
+  private void damLink(StoreHost copy) {
+    StoreHost other = world.pick(shard.copies());
+    dam(at -> at.from() == copy && at.to() == other);
+  }
+
+  private void damKind(StoreHost copy) {
+    KindCase kind =
+        world.pick(
+            List.of(
+                KindCase.DELIVERY,
+                KindCase.PROGRESS,
+                KindCase.GREETING,
+                KindCase.SEAL,
+                KindCase.SEALED,
+                KindCase.ECHO));
+    dam(at -> (at.from() == copy || at.to() == copy) && at.message().getKindCase() == kind);
+  }
+
   private void slowDown(StoreHost copy) {
     copy.ailments().slowLog = true;
     world.after(spell(), copy.ailments()::cure);
@@ -164,9 +195,9 @@ final class CopyFaults {
     return true;
   }
 
-  private boolean disconnect(StoreHost copy) {
+  private boolean disconnect(StoreHost copy, StoreHost from) {
     if (isUp(copy)) {
-      copy.program().copyLog().disconnected(victim().name());
+      copy.program().copyLog().disconnected(from.name());
     }
     return isUp(copy);
   }
@@ -175,7 +206,7 @@ final class CopyFaults {
     if (shard.state().getInSyncCount() < 2 || (old && !mayGoBack(copy))) {
       return false;
     }
-    checks.tamperedWith(copy);
+
     copy.replaceLog(old, world.chance(0.75), world.between(1, 1000));
     return true;
   }

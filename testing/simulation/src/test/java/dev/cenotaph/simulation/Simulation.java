@@ -68,7 +68,7 @@ final class Simulation {
   /** Requests and faults, then healing and convergence. Throws the first {@link Violation}. */
   void run() {
     if (copies != null) {
-      new CopiesRun(this, copies).run();
+      new CopiesRun(this).run();
       return;
     }
     Workload workload = new Workload(this);
@@ -131,6 +131,11 @@ final class Simulation {
 
   WatchChecks watch() {
     return watch;
+  }
+
+  /** Null unless the ledger has three copies, or is to have. */
+  ShardChecks copies() {
+    return copies;
   }
 
   Apps apps() {

@@ -34,7 +34,7 @@ public final class ShardChecks implements SimShard.Observer {
     shard.observe(this);
   }
 
-  /** Says that a copy's log has been emptied or put back. */
+  @Override
   public void tamperedWith(StoreHost copy) {
     tamperedWith.add(copy);
   }

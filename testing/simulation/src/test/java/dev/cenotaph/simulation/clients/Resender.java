@@ -18,6 +18,7 @@ public final class Resender {
   private final long id;
   private long nextWrite = 1;
   private List<Row> unsettled;
+  private StoreHost lastAccepted;
 
   public Resender(World world, Apps apps, SimShard shard) {
     this.world = world;
@@ -48,13 +49,16 @@ public final class Resender {
       return;
     }
     var sender = Sender.newBuilder().setId(id).setSettledBelow(firstId).setResent(attempt > 0);
-    StoreHost node = shard.guessPrimary();
+    StoreHost node = attempt == 0 && lastAccepted != null ? lastAccepted : shard.guessPrimary();
     apps.send(node, batch, sender.build(), verdicts -> answered(node, batch, verdicts));
     world.after(world.between(20, 1000), () -> send(batch, firstId, attempt + 1));
   }
 
   private void answered(StoreHost by, List<Row> batch, List<Verdict> verdicts) {
     Verdict verdict = verdicts.get(0);
+    if (verdict instanceof Verdict.Accepted) {
+      lastAccepted = by;
+    }
     if (verdict instanceof Verdict.Accepted && world.chance(0.3)) {
       // A primary that has been replaced would not show the write.
       shard.copies().stream()

@@ -18,6 +18,7 @@ import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.CopyMessage;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -63,9 +64,13 @@ final class SimCopyHost implements CopyHost, CopyLink {
         || shard.copies().stream().noneMatch(to -> to.name().equals(node))) {
       return;
     }
-    world
-        .network()
-        .sendInOrder(inbox, shard.copy(node).anyProcess(), to -> to.copyLog().receive(message));
+    StoreHost other = shard.copy(node);
+    shard.pass(
+        new Dam.Passage(host, other, message),
+        () ->
+            world
+                .network()
+                .sendInOrder(inbox, other.anyProcess(), to -> to.copyLog().receive(message)));
     world.trace("message to", node, message);
     switch (message.getKindCase()) {
       case SEAL -> shard.took(Step.SEAL_SENT, host);
@@ -76,7 +81,12 @@ final class SimCopyHost implements CopyHost, CopyLink {
     }
   }
 
-  /** The same channel, with its proposals told to the shard as steps. */
+  private void pass(StoreHost from, StoreHost to, Runnable onward) {
+    var passage = new Dam.Passage(from, to, CopyMessage.getDefaultInstance());
+    host.shard().ifPresentOrElse(shard -> shard.pass(passage, onward), onward);
+  }
+
+  /** The same channel, behind the shard's dams, and with its proposals told as steps. */
   ShardChannel watching(ShardChannel channel) {
     return new ShardChannel() {
       @Override
@@ -86,7 +96,7 @@ final class SimCopyHost implements CopyHost, CopyLink {
 
       @Override
       public void listen(Consumer<ShardState> listener) {
-        channel.listen(listener);
+        channel.listen(state -> pass(null, host, () -> listener.accept(state)));
       }
 
       @Override
@@ -96,7 +106,15 @@ final class SimCopyHost implements CopyHost, CopyLink {
               .orElseThrow()
               .took(change.hasClaim() ? Step.CLAIM_SENT : Step.SET_PROPOSED, host);
         }
-        return channel.change(change);
+        var outcome = new CompletableFuture<ShardState>();
+        pass(
+            host,
+            null,
+            () ->
+                channel
+                    .change(change)
+                    .thenAccept(state -> pass(null, host, () -> outcome.complete(state))));
+        return outcome;
       }
 
       @Override
@@ -171,14 +189,17 @@ final class SimCopyHost implements CopyHost, CopyLink {
     world.note("state: copy is rebuilt from a backup", host, backup.marker());
     long end = backup.marker().offset();
     Lineage lineage = wanted.until(end);
+    OptionalLong id = process.copyLog().idAfterSeed(wanted, end);
     host.dropLog(Duration.ZERO);
     StoreDisks disks = host.disks();
     disks.data = backup.at(new LogMarker(lineage.newest().epochId(), end));
     disks.backups = List.of(disks.data);
-    // A crash may come before the new log does.
+    // A crash may come before the new log does, which is as bad as a lost disk.
     if (world.chance(0.9)) {
       WriteLog.createAtEndOf(
-          lineage, new LogFolder(disks.log, SimPrimary.WRITES, null), world.random());
+          lineage, new LogFolder(disks.log, SimPrimary.WRITES, null), id, world.random());
+    } else {
+      host.shard().orElseThrow().observer().tamperedWith(host);
     }
     return true;
   }

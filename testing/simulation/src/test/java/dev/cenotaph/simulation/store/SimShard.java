@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The machines of a store's one shard, and the newest state that the authority has for it. */
 public final class SimShard {
@@ -33,11 +34,15 @@ public final class SimShard {
 
     /** A process has started. */
     void opened(StoreHost copy, boolean withLog);
+
+    /** A fault has emptied the disk of its log, or put an old one back. */
+    void tamperedWith(StoreHost copy);
   }
 
   private final World world;
   private final List<StoreHost> copies = new ArrayList<>();
   private final Map<Step, Consumer<StoreHost>> traps = new EnumMap<>(Step.class);
+  private final List<Dam> dams = new ArrayList<>();
   private ShardState state = ShardState.getDefaultInstance();
   private Observer observer;
   private boolean lossAccepted;
@@ -93,6 +98,27 @@ public final class SimShard {
     if (trap != null) {
       trap.accept(by);
     }
+  }
+
+  public Dam dam(Predicate<Dam.Passage> blocks) {
+    var dam = new Dam(blocks);
+    dams.add(dam);
+    return dam;
+  }
+
+  public void openDams() {
+    List.copyOf(dams).forEach(Dam::open);
+    dams.clear();
+  }
+
+  /** Runs {@code onward} once no dam is in the way. */
+  void pass(Dam.Passage passage, Runnable onward) {
+    for (Dam dam : dams) {
+      if (dam.holds(passage, () -> pass(passage, onward))) {
+        return;
+      }
+    }
+    onward.run();
   }
 
   public boolean lossAccepted() {

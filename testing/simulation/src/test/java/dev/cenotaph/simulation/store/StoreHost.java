@@ -94,6 +94,7 @@ public final class StoreHost extends Host {
   /** Restarts on an empty log disk, or one from an image, and perhaps on that one's other disks. */
   public void replaceLog(boolean old, boolean everything, Duration downtime) {
     StoreDisks other = old && !images.isEmpty() ? world.pick(images) : new StoreDisks();
+    shard.observer().tamperedWith(this);
     dropLog(downtime);
     disks.log = other.log.afterCrash(world);
     if (everything) {
