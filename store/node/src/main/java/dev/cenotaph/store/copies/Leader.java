@@ -78,6 +78,7 @@ final class Leader {
     long reached;
     synchronized (this) {
       source.recent().add(frame);
+      reads.sending(frame.last(), clock.nanos());
       followers.values().forEach(each -> each.feed().offer(frame, hasSideFiles));
       reached = count();
     }
@@ -116,6 +117,7 @@ final class Leader {
     if (active && !resigned) {
       long reached = Math.min(source.recent().end(), rule.reached(this::synced));
       replicated = Math.max(replicated, reached);
+      reads.replicated(replicated);
     }
     return replicated;
   }
@@ -140,12 +142,15 @@ final class Leader {
     return confirmed;
   }
 
-  private void passReads() {
+  /**
+   * Lets through the reads that are confirmed, and asks for those that no frame has taken along.
+   */
+  synchronized void passReads() {
     if (resigned) {
       return;
     }
     reads.echoed(rule.reached(this::round));
-    if (reads.begin()) {
+    if (reads.begin(clock.nanos())) {
       beat(true);
       reads.echoed(rule.reached(this::round));
     }

@@ -1,15 +1,29 @@
 package dev.cenotaph.store.copies;
 
 import dev.cenotaph.store.replication.NotPrimaryException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds reads until a follower has echoed a heartbeat that left after they arrived. A takeover must
- * seal this copy or that follower first, so no other primary had then confirmed a write. One round
- * is under way at a time. Guarded by the {@link Leader}'s lock.
+ * Holds reads until a follower has answered something that left after they arrived. A takeover must
+ * seal this copy or that follower first, so no other primary had then confirmed a write.
+ *
+ * <p>While frames are frequent, reads go by the answer to the next one, which costs no message.
+ * Otherwise they get a round of heartbeats, of which one is under way at a time. Guarded by the
+ * {@link Leader}'s lock.
  */
 final class ReadRounds {
+  private static final long FREQUENT_NANOS = Duration.ofMillis(8).toNanos();
+  private static final int SMOOTHING = 8;
+
+  private record BehindFrame(long last, CompletableFuture<Void> reads) {}
+
+  private final Queue<BehindFrame> behindFrames = new ArrayDeque<>();
+  private long frameAtNanos;
+  private long frameGapNanos = 2 * FREQUENT_NANOS;
   private long sent;
   private @Nullable CompletableFuture<Void> underWay;
   private @Nullable CompletableFuture<Void> next;
@@ -25,9 +39,31 @@ final class ReadRounds {
     return next;
   }
 
-  /** Begins the next round if reads wait for one. The caller must then send it. */
-  boolean begin() {
-    if (underWay != null || next == null) {
+  /** Says that a frame with this last offset is about to be sent. */
+  void sending(long last, long nowNanos) {
+    long gapNanos = Math.min(nowNanos - frameAtNanos, 4 * FREQUENT_NANOS);
+    frameGapNanos += (gapNanos - frameGapNanos) / SMOOTHING;
+    frameAtNanos = nowNanos;
+    if (next != null) {
+      behindFrames.add(new BehindFrame(last, next));
+      next = null;
+    }
+  }
+
+  void replicated(long offset) {
+    while (!behindFrames.isEmpty() && behindFrames.element().last() <= offset) {
+      behindFrames.remove().reads().complete(null);
+    }
+  }
+
+  /**
+   * Begins the next round if reads wait and no frame is expected. The caller must then send it, and
+   * must call again from time to time.
+   */
+  boolean begin(long nowNanos) {
+    boolean frameExpected =
+        frameGapNanos < FREQUENT_NANOS && nowNanos - frameAtNanos < 2 * FREQUENT_NANOS;
+    if (underWay != null || next == null || frameExpected) {
       return false;
     }
     underWay = next;
@@ -45,9 +81,12 @@ final class ReadRounds {
   }
 
   void fail() {
-    join().completeExceptionally(new NotPrimaryException());
+    var deposed = new NotPrimaryException();
+    join().completeExceptionally(deposed);
     if (underWay != null) {
-      underWay.completeExceptionally(new NotPrimaryException());
+      underWay.completeExceptionally(deposed);
     }
+    behindFrames.forEach(each -> each.reads().completeExceptionally(deposed));
+    behindFrames.clear();
   }
 }

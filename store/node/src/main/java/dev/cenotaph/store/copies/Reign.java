@@ -121,6 +121,7 @@ final class Reign {
     if (ticks++ % 2 == 1) {
       now.beat(false);
     }
+    now.passReads();
     review(now);
     // It leads on until it is sealed, since the follower may be no better off.
     Fitness.HandOver handOver = Objects.requireNonNull(fitness).judge(copy.state());
