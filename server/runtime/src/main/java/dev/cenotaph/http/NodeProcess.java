@@ -39,7 +39,6 @@ public final class NodeProcess {
       try (NodeLock ignored = NodeLock.acquire(config);
           TokenFollower unused = new TokenFollower(config, node.grants())) {
         AutoCloseable running = starter.start(node);
-        BackgroundThreads.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));
         new CountDownLatch(1).await();
       }
