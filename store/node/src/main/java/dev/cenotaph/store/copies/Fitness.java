@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells when a primary that is alive should give way to a follower. Control loop only. */
 final class Fitness {
-  private static final Duration CUT_OFF = Duration.ofSeconds(1);
+  private static final Duration BARRIER_IS_LATE = Duration.ofMillis(250);
+
+  /** Ticks are counted, so that a primary which was paused does not blame the authority. */
+  private static final int CUT_OFF_TICKS = 50;
 
   /** Longer than the gap between an idle node's barriers, so a follower's word is worth having. */
   private static final long WITH_AUTHORITY_NANOS = Duration.ofMillis(700).toNanos();
@@ -26,6 +29,7 @@ final class Fitness {
   private final ShardChannel authority;
   private final String node;
   private long slowTicks;
+  private int cutOffTicks;
   private long durableOffset;
 
   Fitness(Leader leader, WriteLog log, ShardChannel authority, String node) {
@@ -42,10 +46,11 @@ final class Fitness {
     boolean slow = leader.writer().awaitsOwnDisk() && log.durableOffset() == durableOffset;
     slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & LAST_TICKS;
     durableOffset = log.durableOffset();
+    cutOffTicks = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0 ? cutOffTicks + 1 : 0;
     String why = null;
     if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
       why = "its disk is slow";
-    } else if (authority.authoritySilence().compareTo(CUT_OFF) > 0) {
+    } else if (cutOffTicks >= CUT_OFF_TICKS) {
       why = "it cannot reach the authority";
     } else if (Messenger.isWrittenOff(state, node)) {
       why = "its disk is written off";
