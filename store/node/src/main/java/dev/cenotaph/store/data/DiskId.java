@@ -8,25 +8,30 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A random number in a copy's log folder, by which the authority tells a new disk from an old one.
- * A restore leaves it alone.
+ * A restore leaves it alone. If the data or the backups are on another file system, they have the
+ * number too, so replacing any one of a copy's disks gives it a new one.
  */
 public record DiskId(int format, long id, long wipedId) {
   private static final int FORMAT = 1;
+  private static final String FILE = "disk.json";
 
   public DiskId {
     Formats.check(format, FORMAT);
   }
 
-  /** Draws one if the folder, which must exist, has none. It is never 0. */
+  /** Draws one unless all the folders agree. It is never 0. */
   public static DiskIdentity of(Layout layout) throws IOException {
-    if (!Files.exists(file(layout))) {
-      draw(layout, 0);
+    DiskId kept = read(layout.log());
+    for (Path folder : onOtherDisks(layout)) {
+      kept = kept != null && kept.equals(read(folder)) ? kept : null;
     }
-    DiskId kept = Json.read(file(layout), DiskId.class);
-    return new DiskIdentity(kept.id(), kept.wipedId());
+    return kept == null ? draw(layout, 0) : new DiskIdentity(kept.id(), kept.wipedId());
   }
 
   /** Says that every file that held a row has been deleted. */
@@ -34,12 +39,28 @@ public record DiskId(int format, long id, long wipedId) {
     draw(layout, of(layout).id());
   }
 
-  private static void draw(Layout layout, long wipedId) throws IOException {
+  private static DiskIdentity draw(Layout layout, long wipedId) throws IOException {
     var drawn = new DiskId(FORMAT, new SecureRandom().nextLong(1, Long.MAX_VALUE), wipedId);
-    DurableFiles.replace(file(layout), Json.MAPPER.writeValueAsBytes(drawn));
+    List<Path> folders = onOtherDisks(layout);
+    folders.add(layout.log());
+    for (Path folder : folders) {
+      DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(drawn));
+    }
+    return new DiskIdentity(drawn.id(), wipedId);
   }
 
-  private static Path file(Layout layout) {
-    return layout.log().resolve("disk.json");
+  private static @Nullable DiskId read(Path folder) {
+    Path file = folder.resolve(FILE);
+    return Files.exists(file) ? Json.read(file, DiskId.class) : null;
+  }
+
+  private static List<Path> onOtherDisks(Layout layout) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    for (Path folder : List.of(layout.data(), layout.backups())) {
+      if (!Files.getFileStore(folder).equals(Files.getFileStore(layout.log()))) {
+        folders.add(folder);
+      }
+    }
+    return folders;
   }
 }
