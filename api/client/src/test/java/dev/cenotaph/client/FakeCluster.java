@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.TokenList;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import java.io.IOException;
@@ -29,6 +30,8 @@ final class FakeCluster implements AutoCloseable {
   private final List<NodeSpec> nodes = new ArrayList<>();
   private final Map<String, Server> servers = new HashMap<>();
   private final List<CenotaphClient> clients = new ArrayList<>();
+  private final Grant app = Grant.of("app", Role.WRITER, TOKEN);
+  private final Grants grants = new Grants(List.of(app));
 
   /** Starts a store with one shard for each service, and returns the first. */
   FakeRows store(String name, StoreKind kind, FakeRows... shards) throws IOException {
@@ -78,6 +81,14 @@ final class FakeCluster implements AutoCloseable {
     return Iterables.getLast(clients);
   }
 
+  void revokeToken() {
+    grants.learn(
+        TokenList.newBuilder()
+            .setVersion(1)
+            .addTokens(app.toMessage().toBuilder().setRevokedIn(1))
+            .build());
+  }
+
   void kill(String node) throws InterruptedException {
     servers.get(node).shutdownNow().awaitTermination();
   }
@@ -99,10 +110,10 @@ final class FakeCluster implements AutoCloseable {
 
   private Server serve(NodeSpec node, BindableService service) throws IOException {
     ClusterMap alone = new ClusterMap("test", stores, List.of(node));
-    List<Grant> grants = List.of(Grant.of("app", Role.WRITER, TOKEN));
     NodeConfig config =
-        new NodeConfig(NodeConfig.FORMAT, node.name(), alone, "127.0.0.1", "", grants, null, null);
-    servers.put(node.name(), Servers.start(config, new Grants(grants), List.of(service)));
+        new NodeConfig(
+            NodeConfig.FORMAT, node.name(), alone, "127.0.0.1", "", List.of(app), null, null);
+    servers.put(node.name(), Servers.start(config, grants, List.of(service)));
     return servers.get(node.name());
   }
 

@@ -8,12 +8,14 @@ import io.grpc.Status;
 import java.util.function.BooleanSupplier;
 
 /**
- * A call that ends, as UNAUTHENTICATED, at the first message in either direction after its token is
- * revoked. Its handler sees a cancellation, and whatever it still sends is dropped.
+ * A call that ends at the first message in either direction after its token is revoked. Its handler
+ * sees a cancellation, and whatever it still sends is dropped.
  */
 final class RevocableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final BooleanSupplier stands;
   private volatile boolean revoked;
+  private volatile boolean tookRequest;
+  private boolean replied;
   private boolean closed;
 
   RevocableCall(ServerCall<Q, R> call, BooleanSupplier stands) {
@@ -31,6 +33,7 @@ final class RevocableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   @Override
   public synchronized void sendMessage(R message) {
     if (allowed()) {
+      replied = true;
       super.sendMessage(message);
     }
   }
@@ -61,6 +64,7 @@ final class RevocableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       @Override
       public void onMessage(Q message) {
         if (allowed()) {
+          tookRequest = true;
           super.onMessage(message);
         }
       }
@@ -90,10 +94,18 @@ final class RevocableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     synchronized (this) {
       if (!revoked && !closed) {
         revoked = true;
-        super.close(
-            Status.UNAUTHENTICATED.withDescription("The token was revoked"), new Metadata());
+        super.close(ending().withDescription("The token was revoked"), new Metadata());
       }
     }
     return false;
+  }
+
+  /**
+   * A client takes UNAUTHENTICATED before any reply to mean that none of its writes was read. So a
+   * stream that may have stored some just breaks, and the client learns why when it calls again.
+   */
+  private Status ending() {
+    boolean streamsRequests = !getMethodDescriptor().getType().clientSendsOneMessage();
+    return streamsRequests && tookRequest && !replied ? Status.UNAVAILABLE : Status.UNAUTHENTICATED;
   }
 }
