@@ -65,7 +65,8 @@ record RefusalRules(CheckContext context, Timeline timeline) {
 
   /**
    * A write whose answer was lost may have been refused, once. One that the client may have sent
-   * again may have been refused each time, and the app hears of the last at most.
+   * again may have been refused each time, and the app hears of the last at most. A refusal must be
+   * deserved even if nobody heard it.
    */
   private void blameUnanswered(Iterable<Audited> unclaimed, List<Event> events) {
     Multiset<Cause> unanswered = HashMultiset.create();
@@ -84,6 +85,8 @@ record RefusalRules(CheckContext context, Timeline timeline) {
       Cause cause = new Cause(context.stores().storeOf(refusal.node()), refusal.observed());
       if (!resent.contains(cause) && !unanswered.remove(cause)) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
+      } else if (!deserved(refusal, Event.NEVER)) {
+        report(Violation.LIVE_WRITE_REFUSED, refusal, audited);
       }
     }
   }

@@ -161,6 +161,15 @@ class CopiesCheckerTest extends TinyHistories {
   }
 
   @Test
+  void aRefusalThatNobodyHeardMustBeDeservedToo() throws IOException {
+    Write write = write(SEARCH, 1, 10, ACCEPTED);
+    Audited erased = new Audited(ANN, new Refusal(FIRST, -5, 1, Reason.ERASED, 2, 1));
+    disturbances.add(new Disturbance(SEARCH, 0, 100));
+    passes(write, ERASE, INTENT, erased);
+    breaks(Violation.LIVE_WRITE_REFUSED, write, row(SEARCH, write), erased);
+  }
+
+  @Test
   void noFaultExcusesARefusalThatIsNotAudited() throws IOException {
     disturbances.add(new Disturbance(SEARCH, 0, 100));
     outages.add(new Outage("search-0", 30, 100));
