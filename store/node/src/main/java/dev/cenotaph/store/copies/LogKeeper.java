@@ -65,13 +65,15 @@ final class LogKeeper {
 
   /** The stance after every frame of an earlier epoch that is being logged, on the control loop. */
   CompletableFuture<Stance> settledStance() {
-    return CompletableFuture.supplyAsync(
-            () -> {
-              receiver.dropStaleStream();
-              return stance().build();
-            },
-            writer)
-        .thenApplyAsync(stance -> stance, context.loops().control());
+    var settled = new CompletableFuture<Stance>();
+    // This may sync, and only a plain task ends the process if that fails.
+    writer.execute(
+        () -> {
+          receiver.dropStaleStream();
+          Stance stance = stance().build();
+          context.loops().control().execute(() -> settled.complete(stance));
+        });
+    return settled;
   }
 
   /**
