@@ -174,18 +174,17 @@ final class LogApplier {
       openIfNearPrimary();
     }
     awaitingRoom = true;
-    replayer
-        .room()
-        .thenRunAsync(
-            () -> {
-              awaitingRoom = false;
-              if (more || handOff != null) {
-                step();
-              } else {
-                advance(primaryCommitted);
-              }
-            },
-            loop);
+    // A step is a task of its own, because a future would swallow a disk's failure.
+    replayer.room().thenRun(() -> loop.execute(() -> goOn(more)));
+  }
+
+  private void goOn(boolean more) {
+    awaitingRoom = false;
+    if (more || handOff != null) {
+      step();
+    } else {
+      advance(primaryCommitted);
+    }
   }
 
   private void standAside(HandOff asked) {

@@ -152,7 +152,7 @@ final class Reign {
       applying = true;
       keeper.log.commit(now.opening());
       now.beat(false);
-      keeper.applier.handOff(keeper.log.epochId()).thenRunAsync(this::serve, loop);
+      keeper.applier.handOff(keeper.log.epochId()).thenRun(() -> loop.execute(this::serve));
     }
     review(now);
   }
