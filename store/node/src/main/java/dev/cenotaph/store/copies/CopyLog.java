@@ -314,10 +314,13 @@ public final class CopyLog implements FeedSource, AutoCloseable {
         .thenComposeAsync(
             left -> {
               stopped = true;
-              if (role != null) {
-                role.stop();
+              CompletableFuture<Void> marked = sole == null ? none : sole.stop();
+              if (role == null) {
+                return marked;
               }
-              return sole == null ? none : sole.stop();
+              role.stop();
+              // Frames that are being logged still need the fences, which close next.
+              return marked.thenRunAsync(() -> {}, loops.log().writer());
             },
             loop);
   }
