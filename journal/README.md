@@ -59,7 +59,18 @@ describes the product as it is.
 - [Job ids](job-ids.md)
 - [A torn tail, or damage](torn-or-damaged.md)
 - [Repair, and knowing a disk](repair-and-disk-identity.md)
+
+## Three copies
+
 - [Modelling the takeover of a shard with three copies](takeover-model.md)
+- [Checking three copies with the bench](checking-copies.md)
+- [How the client rides through a takeover](client-takeover.md)
+- [A node that holds several copies](node-of-copies.md)
+- [Placing copies on hosts, and raising a store to three](placing-copies.md)
+- [The proof when a shard has several copies](proof-for-every-copy.md)
+- [Replicating a shard's log](replicating-the-log.md)
+- [The shard map in the authority](shard-map.md)
+- [Storing a resent write once](writes-stored-once.md)
 
 ## External stores
 
@@ -71,6 +82,8 @@ describes the product as it is.
 - [What ownership by joins costs in PostgreSQL](postgres-hops.md)
 - [What stops a PostgreSQL store from confirming](postgres-faults.md)
 - [Two agents for one store, and shutting out earlier writers](two-agents.md)
+- [Putting a broken fence back](postgres-repair.md)
+- [Rows whose age or owner PostgreSQL cannot tell](postgres-undated-rows.md)
 
 ## Operators' tools
 

@@ -1,0 +1,71 @@
+# Replicating a shard's log
+
+A shard had one machine. When one was destroyed under 150,000 writes/s, its confirmed writes were gone and its writers waited 77 s for an
+operator. A frozen primary that woke after its replacement had started confirmed a write that no successor had. The rules for three copies were
+[model-checked first](takeover-model.md). This entry is about the choices that the model left open. The runs are in
+[Three copies, measured](measurements/three-copies.md).
+
+## Our log, and not a Raft group for each shard
+
+| Option | Why not |
+|---|---|
+| A Ratis group for each shard | It loses committed entries when a disk is old, our start-up gate assumes fixed members, and a purge must rewrite the log, which Ratis does not allow. |
+| Waiting for every in-sync copy, as Kafka does | The slowest machine sets the tail, and a frozen follower stops all writes until it is evicted. It was built as a one-line change and measured. |
+| **The primary and either follower, with the authority keeping the set** | Chosen. The log, its purge, backups and the gate stay as they were. |
+
+Only the last two were built. The price of the choice is in a takeover, which must hear from *both* followers.
+
+## The authority detects nothing
+
+The first sketch had the authority's leader notice a silent primary and name a successor. But the leader may be on the same machine, and a new leader
+knows nothing of who was last heard. So the authority only stores a shard's state and changes it by compare-and-set. The followers already hear the primary ten times a second,
+and learn of a crash from their own connections. Their detection overlaps the authority's election instead of following it.
+
+A follower first canvasses the others, as in Raft's pre-vote. Without that, one follower behind a one-way cut would depose a healthy primary each second.
+
+## No log is fetched
+
+In the model the candidate adopts the best log by fetching it, and one weakened variant showed how subtle that is: the holder can restart on an old disk
+between its answer and the fetch. The code has no fetch. A candidate wins only with its own log, and otherwise asks the holder to claim. With the primary dead the logs
+are still, so the canvass almost always finds the right claimant first. A wrong first claim costs one more commit at the authority.
+
+The risk is a holder whose engine is far behind its log, and who must replay before it serves. So a follower joins the set only when its engine is within 200,000 records,
+unless writes are waiting for it.
+
+## Reads ask a follower, and not the barrier
+
+The plan was for the barrier to name the primary, which costs no message. It needs three more rules: a claim must be applied by a majority, relays must count epochs, and a
+lease must not cover it. Instead a read waits until an in-sync follower has answered something sent after the read arrived. That is the commit rule for an empty frame, so the
+model already covers it, and leases and relays needed no change. The price is that one copy alone serves no reads.
+
+The first version sent a round of heartbeats for each group of reads. At 5,000 reads a second over 14 shards nearly every read had its own round, which by count is as many
+wake-ups as the writes' replication. Now a read goes by the answer to the next frame whenever frames are less than 8 ms apart. That gain was not measured by itself.
+
+## Each copy is a whole participant
+
+A node holds several copies. They could share one gate, barrier and fence index, as a Kafka broker's partitions share its threads. But progress must be rewound for one shard
+when only that one is reseeded, and an incarnation is what rewinds it. One participant for each copy needed no change to the saga at all. It costs a fence index and a
+barrier stream for each copy, and it is the first thing to undo for capacity.
+
+## Things that the log had to learn
+
+- **Several frames in one sync.** A torn tail was told from damage by the next sound frame, which showed that the one before had been synced. A follower syncs all that has arrived at once, so after a power
+  loss a sound frame may follow a torn one. Merging the frames was rejected, because checkpoints, backups and cuts lie on frame boundaries and must be the same on every copy. All but the first frame
+  of a sync have another magic number, and are no evidence.
+- **Cutting back.** An epoch's frames go before its entry in `history.json` does. The other order leaves, after a crash, one epoch's records under another's name.
+- **The opening frame is no frame.** An epoch's entry in the history plays its part. A follower writes it only once its log has reached that offset.
+- **A purge races a cut.** It copies a segment, uncommitted tail included, and could put back frames that were cut meanwhile. It now gives up if there has been a cut.
+- **A purge reaches only applied records,** so on a follower it first waits until the tail is applied or cut. A follower also leaves erased subjects' records out as it logs them. Side files therefore follow their frame,
+  unlike in a replica's feed, so that an erased subject's blob never touches the disk.
+
+## Wrong guesses
+
+- I took a primary that had waited 1 s for a barrier to be cut off. On a saturated machine that made three healthy primaries hand over in one run, and one that had merely been paused. It now takes 50 ticks in a row.
+- I expected a killed process's connections to close at once. On a saturated machine followers claimed 0.7 to 1.7 s after the kill. A process closes its sockets only when its last thread has exited, and
+  the compilers' and flushes' threads were in Linux's idle scheduling class, where they can starve. That class is no longer used. The cause was inferred, and not traced.
+- `WriteLog.tailDamage` compared the tail found at start with the *newest* epoch, which was always right while a log had one epoch for each start. After a takeover it called a sound log damaged, and a queue refused every ack.
+
+## Not tried
+
+Sending each frame to one follower, and to the other in batches every 16 ms, would save about a third of the followers' syncs. By the count of wake-ups that is 7% of the servers' CPU at 200,000 writes/s, and a stall of the
+first follower would add up to 16 ms to a write.
