@@ -4,6 +4,7 @@
 |---|---|---|
 | `baseline` | `55c3ee815ebec6f302dd945e1b077d0594b443ef` | The first commit on which `cenotaph demo` passed: 17 processes, 14 s |
 | `baseline-bench` | `e0ca4354cf4b21de44362b26e226d0a2a12b319d` | The same servers with a working `cenotaph bench` and the optional lease, before any tuning |
+| `baseline-copies` | `e744040b0ecf9c3852cd7e367488968c6ab07a57` | The first commit on which `machine-loss.json` was run and passed, with no violation or failed write. It missed every goal for latency. |
 
 The bench first ran at `5e31bbe`. On an idle 32-core virtual machine, `main.json` for 45 s at 200,000 writes/s gave this
 in three runs of that commit, with no violation:

@@ -63,6 +63,7 @@ barrier stream for each copy, and it is the first thing to undo for capacity.
 - I took a primary that had waited 1 s for a barrier to be cut off. On a saturated machine that made three healthy primaries hand over in one run, and one that had merely been paused. It now takes 50 ticks in a row.
 - I expected a killed process's connections to close at once. On a saturated machine followers claimed 0.7 to 1.7 s after the kill. A process closes its sockets only when its last thread has exited, and
   the compilers' and flushes' threads were in Linux's idle scheduling class, where they can starve. That class is no longer used. The cause was inferred, and not traced.
+- Naming the new epoch in the data folder looked like one small sync. It shared a lock with checkpoints and backups, which are paced, and one takeover on separate machines waited 1.8 s at that step.
 - `WriteLog.tailDamage` compared the tail found at start with the *newest* epoch, which was always right while a log had one epoch for each start. After a takeover it called a sound log damaged, and a queue refused every ack.
 
 ## Not tried

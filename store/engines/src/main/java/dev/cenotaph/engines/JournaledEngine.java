@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +42,7 @@ public final class JournaledEngine implements Engine, Closeable {
   private final RowEngine rows;
   private final SweepJournal journal;
   private final StampFile stamps;
+  private final Object resumePointLock = new Object();
   private volatile LogMarker marker;
 
   private JournaledEngine(Path folder, RowEngine rows, ResumePoint saved) throws IOException {
@@ -144,27 +146,40 @@ public final class JournaledEngine implements Engine, Closeable {
    *
    * @param applied how far the log had been applied before this call
    */
-  public synchronized void checkpoint(LogMarker applied) throws IOException {
+  public void checkpoint(LogMarker applied) throws IOException {
+    checkpoint(applied.offset(), applied::logId);
+  }
+
+  /**
+   * The same, with a log id that is asked for after the flush, so that no relabelling is undone.
+   */
+  public synchronized void checkpoint(long offset, LongSupplier logId) throws IOException {
     try {
       SweepJournal.Cut cut = journal.cut();
       stamps.saveAfter(rows::flush, folder);
-      new ResumePoint(applied, cut).write(folder);
-      marker = applied;
+      synchronized (resumePointLock) {
+        resumeAt(new LogMarker(logId.getAsLong(), offset), cut);
+      }
       journal.dropBefore(cut.nextFile());
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
-  /** Durably gives the last checkpoint another log id, at the same offset. It flushes nothing. */
-  public synchronized void relabel(long logId) throws IOException {
-    LogMarker relabelled = new LogMarker(logId, marker.offset());
-    try {
-      new ResumePoint(relabelled, ResumePoint.read(folder).cut()).write(folder);
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
+  /**
+   * Durably gives the last checkpoint another log id, at the same offset. A takeover waits for it,
+   * so it flushes nothing, and waits for no checkpoint or backup.
+   */
+  public void relabel(long logId) throws IOException {
+    synchronized (resumePointLock) {
+      Io.checked(
+          () -> resumeAt(new LogMarker(logId, marker.offset()), ResumePoint.read(folder).cut()));
     }
-    marker = relabelled;
+  }
+
+  private void resumeAt(LogMarker point, SweepJournal.Cut cut) throws IOException {
+    new ResumePoint(point, cut).write(folder);
+    marker = point;
   }
 
   /**

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +73,18 @@ class JournaledEngineTest {
     assertThat(engine.marker()).isEqualTo(new LogMarker(8, 1));
     assertThat(count("ann")).isZero();
     assertThat(count("bo")).isOne();
+  }
+
+  @Test
+  void relabellingWaitsForNoCheckpointOrBackup() throws Exception {
+    write("ann", 1);
+    checkpoint();
+    // Both hold the engine's monitor for as long as they take.
+    JournaledEngine busy = engine;
+    synchronized (busy) {
+      CompletableFuture.runAsync(() -> Io.run(() -> engine.relabel(8))).get(1, TimeUnit.MINUTES);
+    }
+    assertThat(engine.marker()).isEqualTo(new LogMarker(8, 1));
   }
 
   @Test

@@ -221,10 +221,10 @@ public final class StoreIncarnation implements OpenData, Closeable {
   }
 
   @Override
-  public synchronized void followOn(long nextEpochId) {
+  public void followOn(long nextEpochId) {
     try {
-      engine.relabel(nextEpochId);
       epochId = nextEpochId;
+      engine.relabel(nextEpochId);
     } catch (IOException e) {
       Fatal.halt("Cannot record the log's epoch", e);
     }
@@ -255,7 +255,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
   @Override
   public synchronized void checkpoint() {
     try {
-      engine.checkpoint(applied());
+      engine.checkpoint(applier.offset(), this::epochId);
       checkpointNanos = System.nanoTime();
       dueShare = drawDueShare();
     } catch (IOException e) {
