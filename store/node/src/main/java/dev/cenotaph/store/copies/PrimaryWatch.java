@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Whether a follower still hears its primary. It only ever starts a takeover. Thread-safe. */
 final class PrimaryWatch {
   /** Networks stall for up to half a second with nothing wrong. */
-  static final Duration SILENCE = Duration.ofMillis(900);
+  static final Duration SILENCE = Duration.ofMillis(750);
 
   private final LongSupplier clock;
   private @Nullable String primary;
