@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import dev.cenotaph.protocol.Json;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -22,8 +25,10 @@ final class ApiFile {
   private final Map<String, JsonNode> operations = new TreeMap<>();
   private final Set<String> neverSucceeded;
 
-  ApiFile(JsonNode file) {
-    this.file = file;
+  /** The file that the cluster serves. */
+  ApiFile(TestCluster cluster) throws IOException {
+    String text = cluster.send("authority-0", "", "GET", "/openapi.yaml", "").expect(200).body();
+    file = new YAMLMapper().readTree(text);
     for (var path : file.get("paths").properties()) {
       for (var method : path.getValue().properties()) {
         operations.put(
@@ -47,6 +52,12 @@ final class ApiFile {
 
   Set<String> neverSucceeded() {
     return neverSucceeded;
+  }
+
+  /** Posts as the operator, and checks the request and its success against the file. */
+  void checkPost(TestCluster cluster, String path, Map<String, ?> body) {
+    checkRequest("POST " + path, Json.MAPPER.valueToTree(body));
+    checkAnswer("POST " + path, cluster.operate("POST", path, body).expect(200));
   }
 
   void checkRequest(String call, JsonNode body) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +68,8 @@ class LostCopyTest {
       browser.awaitText("Pending", lost);
 
       cli("node", "write-off", lost, "--reason", "Fire", "--yes");
+      new ApiFile(cluster)
+          .checkPost(cluster, "/v1/nodes/" + lost + "/write-off", Map.of("reason", "Said twice"));
       assertThat(cli("status", "bob"))
           .contains("is complete", lost + " with shard 0 was written off");
       assertThat(copies(erasure, "written_off")).containsExactly(lost);

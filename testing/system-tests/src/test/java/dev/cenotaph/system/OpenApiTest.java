@@ -3,7 +3,6 @@ package dev.cenotaph.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -38,8 +37,7 @@ class OpenApiTest {
             new StoreSpec("search", StoreKind.SEARCH, 1, null),
             new StoreSpec("jobs", StoreKind.QUEUE, 1, null));
     cluster = TestCluster.up(dir, new Topology(3, stores));
-    String file = cluster.send(AUTHORITY, "", "GET", "/openapi.yaml", "").expect(200).body();
-    api = new ApiFile(new YAMLMapper().readTree(file));
+    api = new ApiFile(cluster);
   }
 
   @AfterAll
@@ -85,7 +83,8 @@ class OpenApiTest {
     holdAndCancel();
     administer();
     // These need a lost log, a store that has ids in other spellings, one with three copies, and
-    // nodes laid out by the command line.
+    // nodes laid out by the command line. LostCopyTest and RaisedCopiesTest check the write-off and
+    // the raise against the file.
     assertThat(api.neverSucceeded())
         .containsExactly(
             "POST /v1/accept-loss",

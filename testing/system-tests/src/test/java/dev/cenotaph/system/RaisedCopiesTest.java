@@ -66,7 +66,7 @@ class RaisedCopiesTest {
     StoreJoin join = ClusterEdits.prepareCopies(cluster.layout, raised).joinOf("ledger");
     Map<String, ?> body =
         Map.of("spec", join.spec(), "nodes", join.nodes(), "grants", join.grants());
-    cluster.operate("POST", "/v1/stores/ledger/copies", body).expect(200);
+    new ApiFile(cluster).checkPost(cluster, "/v1/stores/ledger/copies", body);
   }
 
   private static void destroy(TestCluster cluster, String node) throws IOException {

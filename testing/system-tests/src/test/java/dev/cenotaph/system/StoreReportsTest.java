@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -56,7 +55,7 @@ class StoreReportsTest {
     bank = new KeepingStore(files);
     agent = new AgentProcess(cluster, NODE, KeepingStore.class, files.toString());
     agent.awaitReady();
-    api = new ApiFile(new YAMLMapper().readTree(cluster.look("/openapi.yaml").body()));
+    api = new ApiFile(cluster);
   }
 
   @AfterAll
