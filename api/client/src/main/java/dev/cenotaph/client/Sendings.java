@@ -63,7 +63,8 @@ class Sendings {
   final @Nullable Outcome rejected(String node, Rejection rejection) {
     inFlight = false;
     Outcome outcome = Outcomes.of(node, rejection);
-    // A deposed primary says so once, and then NOT_PRIMARY. One that repeats it cannot know.
+    // A deposed primary answers OUTCOME_UNKNOWN once, and NOT_PRIMARY to the next sending. A node
+    // that answers it twice running is the primary and cannot tell, so sending again is useless.
     boolean repeated = node.equals(unsureNode);
     unsureNode = outcome instanceof Outcome.Unknown ? node : null;
     if (unsureNode != null) {
@@ -73,8 +74,8 @@ class Sendings {
     if (notPrimary(rejection)) {
       return null;
     }
-    // A generation that the gate refuses was refused before too, or an erasure has covered it
-    // since.
+    // This refusal is final even after a doubtful sending, which was either refused too or stored a
+    // row that an erasure has covered since.
     boolean judged =
         outcome instanceof Outcome.Refused refused
             && refused.refusal().reason() != Reason.UNVERIFIED;

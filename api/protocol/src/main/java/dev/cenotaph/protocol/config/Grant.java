@@ -37,7 +37,7 @@ public record Grant(String name, Role role, String tokenSha256, List<String> sto
     return BaseEncoding.base16().lowerCase().encode(bytes);
   }
 
-  /** Whether it is not a writer's that is limited to other stores. */
+  /** False only for a writer's token that is limited to other stores. */
   public boolean mayUse(String store) {
     return role != Role.WRITER || stores.isEmpty() || stores.contains(store);
   }

@@ -29,7 +29,7 @@ public record StoreSpec(
     @JsonInclude(Include.NON_DEFAULT) int nodes) {
   public static final int REPLICATED = 3;
 
-  /** Leaves one copy out of the JSON, which the client of 0.1.0 can then still read. */
+  /** Omits {@code copies} from the JSON if it is 1, so that the client of 0.1.0 can read it. */
   static final class One {
     @Override
     public boolean equals(@Nullable Object value) {

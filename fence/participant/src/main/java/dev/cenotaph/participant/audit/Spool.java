@@ -39,7 +39,10 @@ public final class Spool implements AutoCloseable {
   private long next;
   private long afterNext;
 
-  /** A mark less an offset. It grows when the file is emptied, so that no mark is used twice. */
+  /**
+   * A mark is this plus an offset in the file. It grows when the file is emptied, so that no mark
+   * is used twice.
+   */
   private long base;
 
   /** Where the durable records end. A failed append may leave bytes beyond. */
