@@ -8,6 +8,9 @@
  *
  * Any number of disks may be emptied. Only one member of the in-sync set at a time may be put back
  * to an older state, because nothing could tell if both holders of a write had been.
+ *
+ * With RAISED the set begins as copy 0 alone, and may grow. Until it has, that copy's disk is sound,
+ * which the authority's record of its log sees to.
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -50,7 +53,6 @@ typedef Epoch {
   bool heard[COPIES];
   bool unbroken[COPIES];
   Log best;
-  byte bestHolder;
   byte frameEpoch[FRAMES + 1];
   byte length;
   byte committed;
@@ -59,7 +61,8 @@ typedef Epoch {
   Set inSync;           /* As the authority has it. */
   Set counted;          /* As the primary has it. */
   Set proposed;
-  bool proposing
+  bool proposing;
+  bool alone            /* The primary needs no follower. */
 };
 
 Copy copy[COPIES];
@@ -74,6 +77,14 @@ byte writes, restarts, changes;
 #define NEWER(a, b) (a.epoch > b.epoch || (a.epoch == b.epoch && a.length > b.length))
 #define FOLLOWS_R(log) (log.length <= R.length && AT(log, log.length) == R.frameEpoch[log.length])
 #define BASIS state[R.basis]
+#define OF_ONE(set) (set.member[1] == 0 && set.member[2] == 0)
+#define ONLY_HOLDER(c) (c == 0 && OF_ONE(state[activated].inSync))
+
+#ifdef LONGEST_LOG
+#define BETTER(a, b) (a.length > b.length)
+#else
+#define BETTER(a, b) NEWER(a, b)
+#endif
 
 #ifdef ACKS_BY_NAME
 #define ACKED(k, n) (R.counted.member[k] != 0 && R.synced[k] >= n)
@@ -88,7 +99,8 @@ byte writes, restarts, changes;
 #define COMMITTABLE(n) (FOLLOWER_ACKED(0, n) || FOLLOWER_ACKED(1, n) || FOLLOWER_ACKED(2, n))
 #else
 #define COMMITTABLE(n) \
-  (ACKED(R.primary, n) && (FOLLOWER_ACKED(0, n) || FOLLOWER_ACKED(1, n) || FOLLOWER_ACKED(2, n)))
+  (ACKED(R.primary, n) && \
+   (R.alone || FOLLOWER_ACKED(0, n) || FOLLOWER_ACKED(1, n) || FOLLOWER_ACKED(2, n)))
 #endif
 
 /* The old primary and follower k could have committed together. One of them still has it all. */
@@ -99,8 +111,19 @@ byte writes, restarts, changes;
 #ifdef ANY_MAJORITY
 #define SEALED (R.heard[0] + R.heard[1] + R.heard[2] >= 2)
 #else
-#define SEALED (PAIR_COVERED(0) && PAIR_COVERED(1) && PAIR_COVERED(2))
+#define SEALED \
+  (PAIR_COVERED(0) && PAIR_COVERED(1) && PAIR_COVERED(2) && (R.heard[0] || !OF_ONE(BASIS.inSync)))
 #endif
+
+/* No log is fetched, so the candidate's own must be as good as those of the copies that it counts. */
+#ifdef WORSE_LOG_WINS
+#define WINS (SEALED && copy[R.primary].promised == e)
+#else
+#define WINS (SEALED && copy[R.primary].promised == e && !BETTER(R.best, copy[R.primary].log))
+#endif
+
+#define ECHOES(k) (k != R.primary && R.counted.member[k] == copy[k].incarnation && copy[k].promised <= e)
+#define UNSEALED (R.duplicated || copy[R.primary].promised <= e)
 
 inline assign(to, from) { to.epoch = from.epoch; to.length = from.length }
 
@@ -121,7 +144,7 @@ inline confirm() {
 
 inline forgetAnswers() {
   EACH(k) { R.heard[k] = false; R.unbroken[k] = false };
-  R.best.epoch = 1; R.best.length = 0; R.bestHolder = 0; R.basis = 0
+  R.best.epoch = 1; R.best.length = 0; R.basis = 0
 }
 
 inline forgetAcks() {
@@ -151,7 +174,8 @@ inline applySet() {
       copy[k].rolledBack && R.proposed.member[k] != 0 && R.proposed.member[k] != copy[k].incarnation;
     R.counted.member[k] = R.proposed.member[k];
     R.proposed.member[k] = 0
-  }
+  };
+  R.alone = OF_ONE(R.inSync)
 }
 
 /* The start is committed at the authority, whose answer has the epoch. */
@@ -193,11 +217,12 @@ inline stepOfCopy() {
      state[current].primary = c;
      state[current].basis = activated
   :: restarts < RESTARTS -> restart(false)
-  :: restarts < RESTARTS ->
+  :: restarts < RESTARTS && !ONLY_HOLDER(c) ->
      cut(C.log, 1, 0);
      if :: restart(false) :: restart(true) fi;
      C.diskSince = C.incarnation
-  :: restarts < RESTARTS && !copy[(c + 1) % COPIES].rolledBack && !copy[(c + 2) % COPIES].rolledBack ->
+  :: restarts < RESTARTS && !ONLY_HOLDER(c) &&
+     !copy[(c + 1) % COPIES].rolledBack && !copy[(c + 2) % COPIES].rolledBack ->
      select(e : 1 .. current);
      select(n : 0 .. R.length);
      cut(C.log, e, n);
@@ -210,7 +235,9 @@ inline stepOfCopy() {
 inline stepOfEpochAndCopy() {
   if
   :: R.phase == sealing && !R.heard[c] && C.promised <= e ->
-#ifndef NO_SEAL
+#ifdef NO_SEAL
+     C.promised = (c == R.primary -> e : C.promised);
+#else
      C.promised = e;
 #endif
 #ifdef NEW_DISK_IS_HEARD
@@ -224,13 +251,7 @@ inline stepOfEpochAndCopy() {
      R.unbroken[c] = C.incarnation == BASIS.inSync.member[c];
 #endif
      if
-#ifdef LONGEST_LOG
-     :: C.log.length > R.best.length -> assign(R.best, C.log)
-#elif defined(FETCH_UNCHECKED)
-     :: NEWER(C.log, R.best) -> assign(R.best, C.log); R.bestHolder = c
-#else
-     :: NEWER(C.log, R.best) -> assign(R.best, C.log)
-#endif
+     :: BETTER(C.log, R.best) -> assign(R.best, C.log)
      :: else
      fi
   :: R.length > 0 && C.promised <= e && !FOLLOWS_R(C.log) ->
@@ -253,6 +274,9 @@ inline stepOfEpochAndCopy() {
      R.proposed.member[(c + 1) % COPIES] = copy[(c + 1) % COPIES].incarnation;
 #endif
      R.phase = activating
+  :: R.phase == opening && c == R.primary && ONLY_HOLDER(c) && R.synced[c] == R.length ->
+     R.proposed.member[c] = R.syncedBy.member[c];
+     R.phase = activating
 #ifdef REMOVE_WITHOUT_WAITING
   :: R.phase == serving && !R.proposing && changes < CHANGES && c != R.primary && current == e &&
      R.syncedBy.member[c] != 0 ->
@@ -273,20 +297,22 @@ inline stepOfEpochAndCopy() {
 #elif defined(COUNT_LEAVER_LATE)
        skip
 #else
-       R.counted.member[k] = (R.counted.member[k] == R.proposed.member[k] -> R.counted.member[k] : 0)
+       R.counted.member[k] =
+         (R.alone || R.counted.member[k] == R.proposed.member[k] -> R.proposed.member[k] : 0)
 #endif
-     }
+     };
+#ifndef ALONE_WHILE_GROWING
+     R.alone = false
+#endif
   :: else
   fi
 }
 
 inline stepOfEpoch() {
   if
-  :: R.phase == sealing && SEALED ->
-     /* It fetches exactly the best log that it heard of, and adds an opening frame. */
-#ifdef FETCH_UNCHECKED
-     assign(R.best, copy[R.bestHolder].log);
-#endif
+  :: R.phase == sealing && WINS ->
+     /* The opening frame stands for the epoch's entry in the log's history. */
+     assign(R.best, copy[R.primary].log);
      for (n : 1 .. R.best.length) { R.frameEpoch[n] = AT(R.best, n) };
      R.length = R.best.length + 1;
      R.frameEpoch[R.length] = e;
@@ -317,10 +343,10 @@ inline stepOfEpoch() {
   :: R.phase == serving && R.committed < R.length && COMMITTABLE(R.committed + 1) ->
      R.committed++;
      confirm()
-#ifdef READ_WITHOUT_BARRIER
-  :: R.phase == serving ->
+#ifdef READ_WITHOUT_ECHO
+  :: R.phase == serving && UNSEALED ->
 #else
-  :: R.phase == serving && current == e ->
+  :: R.phase == serving && UNSEALED && (R.alone || ECHOES(0) || ECHOES(1) || ECHOES(2)) ->
 #endif
      assert(R.committed >= confirmed.length)
 #ifdef NEVER_RECOVERS
@@ -337,6 +363,10 @@ active proctype shard() {
   atomic {
     state[1].phase = serving;
     EACH(k) { state[1].inSync.member[k] = 1; state[1].counted.member[k] = 1; state[1].syncedBy.member[k] = 1 };
+#ifdef RAISED
+    for (k : 1 .. 2) { state[1].inSync.member[k] = 0; state[1].counted.member[k] = 0 };
+    state[1].alone = true;
+#endif
     k = 0
   };
   do
