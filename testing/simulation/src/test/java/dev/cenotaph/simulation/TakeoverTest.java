@@ -72,6 +72,19 @@ class TakeoverTest {
   }
 
   @Test
+  void aPrimaryThatWasReplacedUnawaresAnswersNoRead() {
+    sealBehindThePrimarysBack();
+    var answered = new AtomicBoolean();
+    // The first read gets a round of heartbeats, and the second goes by the write's frame.
+    for (int i = 0; i < 2; i++) {
+      run.apps().read(a, "kim", () -> answered.set(true));
+      world.pass(Duration.ofMillis(20));
+    }
+    assertThat(confirms(a)).isFalse();
+    assertThat(answered).isFalse();
+  }
+
+  @Test
   void aJoinerConfirmsNothingUntilTheAuthorityHasAcceptedIt() {
     Dam toC = dam(a, c);
     await(() -> set().equals(List.of(a, b)));

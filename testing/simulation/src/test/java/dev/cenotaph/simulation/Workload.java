@@ -64,6 +64,20 @@ final class Workload {
         world.between(60, 300),
         () ->
             resenders.stream().filter(one -> world.chance(0.5)).forEach(one -> one.write(batch())));
+    if (world.chance(0.2)) {
+      later(world.between(500, 5000), () -> flood(shard, 80));
+    }
+  }
+
+  /** Frames come so often that reads go by their answers, and not by heartbeats. */
+  private void flood(SimShard shard, int writes) {
+    run.apps().write(shard.lastPrimary(), "kim", List.of(1L), verdict -> {});
+    if (world.chance(0.3)) {
+      run.apps().read(shard.lastPrimary(), "kim", () -> {});
+    }
+    if (writes > 1) {
+      later(Duration.ofMillis(2), () -> flood(shard, writes - 1));
+    }
   }
 
   private List<Row> batch() {

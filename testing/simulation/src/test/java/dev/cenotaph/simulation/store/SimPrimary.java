@@ -217,8 +217,10 @@ final class SimPrimary implements SimRole {
             repeats,
             () -> {
               admitted.run();
-              // A task takes no time, so the wait for the disk comes before it.
-              logLoop.pause(world.between(0.2, 20));
+              if (host.shard().isEmpty()) {
+                // A lone copy's syncs take no time, so the wait for the disk comes before them.
+                logLoop.pause(world.between(0.2, 20));
+              }
             });
     if (writer == null || writer.isClosed()) {
       batch.turnAway(writes, "The node has lost its log, or does not lead");
