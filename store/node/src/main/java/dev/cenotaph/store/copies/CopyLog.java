@@ -17,6 +17,7 @@ import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.OpenData;
 import dev.cenotaph.store.replication.PrimaryLog;
 import dev.cenotaph.store.replication.Recovery;
+import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.CopyMessage;
 import java.io.IOException;
@@ -48,6 +49,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
   private final Loop loop;
   private final ChangeSink sink;
 
+  /**
+   * Completes once the authority has said that the copy is alone, and fails if it says otherwise.
+   */
+  private final CompletableFuture<Void> knownAlone = new CompletableFuture<>();
+
+  private final CompletableFuture<Void> aloneEnded = new CompletableFuture<>();
   private volatile @Nullable PrimaryLog sole;
   private volatile @Nullable CopyRole role;
   private volatile boolean stopped;
@@ -99,6 +106,7 @@ public final class CopyLog implements FeedSource, AutoCloseable {
       endAlone();
     } else if (!startedAlone && !joining) {
       startedAlone = true;
+      knownAlone.complete(null);
       PrimaryLog begun = sole == null ? Io.call(this::beginAlone) : sole;
       WriteLog sound = begun.sound();
       if (sound != null) {
@@ -116,11 +124,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
 
   /** The authority's record of the log is kept up for as long as it is the only witness. */
   private void endAlone() {
+    knownAlone.completeExceptionally(new NotPrimaryException());
     PrimaryLog ended = sole;
     if (ended != null) {
       sole = null;
       closeWriter(ended);
-      ended.stop();
+      ended.stop().thenAccept(aloneEnded::complete);
     }
   }
 
@@ -135,13 +144,16 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     PrimaryLog alone = sole;
     CompletableFuture<Void> free = CompletableFuture.completedFuture(null);
     if (alone != null) {
+      Replayer replayer = links.data().replayer();
       free =
           alone
               .serving()
-              .thenRun(() -> closeWriter(alone))
+              .runAfterEither(aloneEnded, () -> closeWriter(alone))
               // The writer's last frame is committed when its loop runs this.
-              .thenApplyAsync(closed -> sound().committedOffset(), loops.log().writer())
-              .thenAcceptAsync(links.data().replayer()::skipTo, loops.apply());
+              .thenApplyAsync(
+                  closed -> log == null ? 0 : log.committedOffset(), loops.log().writer())
+              .thenAcceptAsync(
+                  end -> replayer.skipTo(Math.max(end, replayer.offset())), loops.apply());
     }
     free.thenCompose(ready -> links.authority().knownTombstones())
         .thenAccept(tombstones -> loop.execute(() -> takeRole(links, tombstones)));
@@ -212,7 +224,7 @@ public final class CopyLog implements FeedSource, AutoCloseable {
       return reign.confirm();
     }
     return now == null && sole != null
-        ? CompletableFuture.completedFuture(null)
+        ? knownAlone.copy()
         : CompletableFuture.failedFuture(new NotPrimaryException());
   }
 

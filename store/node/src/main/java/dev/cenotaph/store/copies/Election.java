@@ -227,7 +227,16 @@ final class Election {
     List<Answer> noBetter =
         answers.stream().filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0).toList();
     boolean wonBefore = wonAtVersion == owner.state().getVersion();
-    return acceptsLoss || wonBefore || coverage(noBetter).isComplete();
+    return acceptsLoss || wonBefore || (mayLead() && coverage(noBetter).isComplete());
+  }
+
+  /**
+   * A copy that is alone in the set serves after a restart without asking the others, so no other
+   * may win behind its back. That costs nothing, since none could win without its answer.
+   */
+  private boolean mayLead() {
+    List<CopyProcess> set = owner.state().getInSyncList();
+    return set.size() != 1 || peers.isOnly(set);
   }
 
   private Coverage coverage(Collection<Answer> answers) {
