@@ -35,7 +35,7 @@ public final class Cluster {
     this.leases = leases;
     int shards = replicated ? 1 : world.random().nextInt(1, 3);
     List<StoreSpec> specs = new ArrayList<>(List.of(spec(LEDGER, shards, null)));
-    if (replicated && world.chance(0.85)) {
+    if (replicated && world.chance(0.75)) {
       specs.set(0, specs.get(0).withCopies(StoreSpec.REPLICATED, 0));
     }
     if (world.chance(replicated ? 0.3 : 0.6)) {
@@ -76,8 +76,10 @@ public final class Cluster {
 
   /** Starts the ledger's other copies, once the authority knows of them. */
   void raise(StoreSpec raised) {
-    StoreHost first = shard.copies().get(0);
-    first.setStore(raised);
+    if (world.chance(0.5)) {
+      // Otherwise its configuration goes on saying that it is alone.
+      shard.copies().get(0).setStore(raised);
+    }
     add(raised).forEach(Host::start);
   }
 

@@ -73,7 +73,7 @@ final class CopiesRun {
         : checks.unwell();
   }
 
-  private void raise() {
+  void raise() {
     StoreSpec raised = shard.copies().get(0).identity().store().withCopies(StoreSpec.REPLICATED, 0);
     world.note("state: store is raised to three copies");
     run.operator().raise(raised, () -> run.cluster().raise(raised));

@@ -2,76 +2,47 @@ package dev.cenotaph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.simulation.store.Dam;
-import dev.cenotaph.simulation.store.SimShard;
 import dev.cenotaph.simulation.store.SimShard.Step;
-import dev.cenotaph.simulation.store.StoreHost;
-import dev.cenotaph.simulation.store.Verdict;
-import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /**
  * Takeovers that need more coincidences than random seeds bring. At first {@code a} leads, with all
- * three in sync. Afterwards every fault heals, and no confirmed write may be missing from any copy.
+ * three in sync.
  */
-class TakeoverTest {
-  private static final Duration MOMENT = Duration.ofMillis(150);
-  private static final Duration TAKEOVER = Duration.ofSeconds(3);
-  private static final Duration FOR_GOOD = Duration.ofHours(1);
-
-  private final Simulation run =
-      LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> Simulation.withCopies(seed, null))
-          .filter(drawn -> drawn.cluster().shard().orElseThrow().copies().size() == 3)
-          .findFirst()
-          .orElseThrow();
-  private final World world = run.world();
-  private final SimShard shard = run.cluster().shard().orElseThrow();
-  private final StoreHost a = shard.copies().get(0);
-  private final StoreHost b = shard.copies().get(1);
-  private final StoreHost c = shard.copies().get(2);
-
+class TakeoverTest extends ShardScript {
   @BeforeEach
-  void start() {
+  void startWithThreeInSync(RepetitionInfo repetition) {
+    start(repetition, 3);
+    nameFollowers();
     await(() -> run.copies().unwell().isEmpty());
-    world.pass(Duration.ofSeconds(1));
     assertThat(confirms(a)).isTrue();
     world.pass(MOMENT);
   }
 
-  @AfterEach
-  void heal() {
-    shard.openDams();
-    shard.copies().forEach(StoreHost::start);
-    new CopiesRun(run).converge();
-  }
-
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aSealedFollowerConfirmsNothingForTheOldPrimary() {
     dam(null, b);
     sealBehindThePrimarysBack().open();
     assertThat(confirms(a)).isFalse();
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aSealedFollowerThatRestartsConfirmsNothingEither() {
     Dam toB = sealBehindThePrimarysBack();
     b.crash(Duration.ZERO);
     toB.burst();
-    world.pass(MOMENT.multipliedBy(2));
+    world.pass(MOMENT.multipliedBy(3));
     assertThat(confirms(a)).isFalse();
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aPrimaryThatWasReplacedUnawaresAnswersNoRead() {
     sealBehindThePrimarysBack();
     var answered = new AtomicBoolean();
@@ -84,7 +55,7 @@ class TakeoverTest {
     assertThat(answered).isFalse();
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aJoinerConfirmsNothingUntilTheAuthorityHasAcceptedIt() {
     Dam toC = dam(a, c);
     await(() -> set().equals(List.of(a, b)));
@@ -95,7 +66,7 @@ class TakeoverTest {
     assertThat(confirms(a)).isFalse();
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aLeaverConfirmsNothingOnceItsRemovalIsProposed() {
     dam(null, a);
     a.program().copyLog().disconnected(b.name());
@@ -104,7 +75,7 @@ class TakeoverTest {
     assertThat(confirms(a)).isFalse();
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aMemberStaysUntilAnotherHasAllThatItConfirmed() {
     dam(a, c);
     assertThat(confirms(a)).isTrue();
@@ -116,7 +87,7 @@ class TakeoverTest {
     world.pass(TAKEOVER);
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aLongerLogOfAnEarlierEpochLoses() {
     Dam toB = dam(a, b);
     Dam toC = dam(a, c);
@@ -135,7 +106,7 @@ class TakeoverTest {
     world.pass(TAKEOVER);
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aWinnerConfirmsNothingUntilTheAuthorityHasAcceptedItsSet() {
     dam(c, null);
     shard.dam(at -> at.from() == a && at.to() != null);
@@ -146,15 +117,16 @@ class TakeoverTest {
     assertThat(confirms(b)).isFalse();
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void followersWithNoLogAreRebuiltFromAPrimaryWithNoRows() {
+    await(() -> b.disks().marker().logId() != 0 && c.disks().marker().logId() != 0);
     a.replaceLog(false, true, Duration.ZERO);
     b.replaceLog(false, false, Duration.ZERO);
     c.replaceLog(false, false, Duration.ZERO);
     await(() -> !shard.state().getStoppedBecause().isEmpty());
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aWinnerWhoseOnlyFollowerWasAwayToBeRebuiltLeadsWithoutTheThird() {
     rebuildTheWinnersOnlyFollower();
     world.pass(Duration.ofSeconds(2));
@@ -163,7 +135,7 @@ class TakeoverTest {
     await(() -> serves(c));
   }
 
-  @Test
+  @RepeatedTest(ShardScript.SEEDS)
   void aMemberThatWasRebuiltIsNoLostDisk() {
     rebuildTheWinnersOnlyFollower();
     c.crash(Duration.ZERO);
@@ -201,39 +173,5 @@ class TakeoverTest {
     await(() -> !before.alive());
     dam(b, c);
     assertThat(set()).containsExactly(a, b, c);
-  }
-
-  /** Null stands for the authority. */
-  private Dam dam(StoreHost from, StoreHost to) {
-    return shard.dam(at -> at.from() == from && at.to() == to);
-  }
-
-  private List<StoreHost> set() {
-    return shard.state().getInSyncList().stream()
-        .map(CopyProcess::getNode)
-        .map(shard::copy)
-        .toList();
-  }
-
-  private static boolean serves(StoreHost copy) {
-    return copy.program().copyLog().writer() != null;
-  }
-
-  private boolean confirms(StoreHost copy) {
-    var accepted = new AtomicBoolean();
-    run.apps()
-        .write(
-            copy, "kim", List.of(1L), verdict -> accepted.set(verdict instanceof Verdict.Accepted));
-    return world.runUntil(accepted::get, MOMENT);
-  }
-
-  private void awaitStep(Step step) {
-    var taken = new AtomicBoolean();
-    shard.at(step, by -> taken.set(true));
-    await(taken::get);
-  }
-
-  private void await(BooleanSupplier goal) {
-    assertThat(world.runUntil(goal, Duration.ofSeconds(20))).as("%s", shard.state()).isTrue();
   }
 }

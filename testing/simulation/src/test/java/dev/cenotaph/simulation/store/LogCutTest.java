@@ -20,9 +20,10 @@ import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A follower's log has two epochs of two frames each, and the second epoch is cut off. */
+/** A follower's log has two epochs of two frames each when its end is cut off or torn. */
 class LogCutTest {
   /** A put of an empty value, one offset on, to key "k" of subject "s" at generation 1. */
   private static final ByteString RECORD =
@@ -85,6 +86,21 @@ class LogCutTest {
         };
     assertThatIOException().isThrownBy(() -> log.purge(2, ALL_ERASED, cutAfterTheLastFrame));
     assertThat(new WriteLog(folderOn(disk)).durableOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void framesThatWereTornInOneSyncAreNoDamage() throws IOException {
+    for (int draw = 0; draw < 200; draw++) {
+      fill();
+      disk.doomAfter(0);
+      List<Frame> frames =
+          LongStream.range(4, 8).mapToObj(after -> new Frame(after, after + 1, 0, RECORD)).toList();
+      loop.execute(() -> log.append(frames));
+      world.pass(Duration.ofSeconds(1));
+      var left = new WriteLog(folderOn(disk.afterCrash(world)));
+      assertThat(left.tailDamage()).isNull();
+      assertThat(left.durableOffset()).isBetween(4L, 8L);
+    }
   }
 
   private void fill() throws IOException {
