@@ -134,7 +134,9 @@ final class SimPrimary implements SimRole {
     if (around.swapInSeed()) {
       return;
     }
-    if (log.loss() != null && !process.abandoned() && world.chance(0.3)) {
+    // A copy of a raised store may think itself alone, until it hears the shard's state.
+    boolean alone = host.shard().map(shard -> shard.state().getInSyncCount() == 1).orElse(true);
+    if (alone && log.loss() != null && !process.abandoned() && world.chance(0.3)) {
       world.note("state: primary stays out", host, log.loss());
       host.logs().repair(log.loss(), participant.logMarks().atStart().getNow(null));
     } else if (data.opened() && log.log() != null && !logLoop.inTask() && world.chance(0.3)) {
