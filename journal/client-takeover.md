@@ -29,8 +29,12 @@ that no TLS handshake falls within a takeover.
 
 ## Sending again
 
-Unanswered writes go first, in order, one batch at a time. After a failure that batch has 16 writes, so a primary that is getting
-ready does not receive the whole backlog every 10 ms. This costs one or two round trips for a client with under 1 MiB waiting.
+Unanswered writes go first, in order, with up to 8,192 unanswered at a time. After a failure that limit is 16, so a primary that is getting
+ready does not receive the whole backlog every 10 ms.
+
+The first version sent one batch at a time, and waited for its answer. A run on separate machines then had a stall of 13.5 s, while the authority's leader
+was on a slow disk. Refusals are answered only once they are audited, so a stream held several lone stragglers. Each became a batch of one, and all other
+subjects' writes waited 2 s for each in turn.
 
 A rejection speaks only for its own sending. So a write that has once gone unanswered is sent again after `OVERLOADED` or an unverified
 refusal, and ends `Unknown` at its deadline. A deposed primary and one that has forgotten the sender both say `OUTCOME_UNKNOWN`.

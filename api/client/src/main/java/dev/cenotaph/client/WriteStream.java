@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Batches one shard's writes onto one stream to its primary.
  *
  * <p>When the stream breaks or the primary changes, a new stream first carries the unanswered
- * writes again, in order and with their ids, by which the shard stores each once. They go one batch
- * at a time, so that a node that is not ready, or has just taken over, is not flooded.
+ * writes again, in order and with their ids, by which the shard stores each once. Only so many are
+ * unanswered at a time, so that a node that is not ready, or has just taken over, is not flooded.
+ * None is waited for by itself, since it may be a refusal whose audit is slow.
  *
  * <p>A write is handed to gRPC only when the stream is ready, so one that is still queued here is
  * known not to be stored. Callbacks run with no lock held.
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteStream {
   private static final int MAX_RESENT_WRITES = 8192;
 
-  /** The first batch after a failure only finds out whether the node takes writes. */
+  /** The first few after a failure only find out whether the node takes writes. */
   private static final int PROBE_WRITES = 16;
 
   private final Route route;
@@ -224,15 +225,15 @@ final class WriteStream {
 
   /** Sends the next of the earlier streams' writes. Returns whether new writes may now follow. */
   private boolean resend(Call on, long nowNanos) {
-    if (on.awaitedId > 0 || !on.rpc.isReady()) {
-      return false;
-    }
-    SentWrites.Run run =
-        sent.nextResend(probing ? PROBE_WRITES : MAX_RESENT_WRITES, WriteQueue.MAX_BATCH_BYTES);
-    on.caughtUp = run == null;
-    if (run != null) {
-      on.awaitedId = run.firstId();
-      transmit(on, run, nowNanos);
+    int limit = probing ? PROBE_WRITES : MAX_RESENT_WRITES;
+    while (!on.caughtUp && on.unansweredResends < limit && on.rpc.isReady()) {
+      SentWrites.Run run =
+          sent.nextResend(limit - on.unansweredResends, WriteQueue.MAX_BATCH_BYTES);
+      on.caughtUp = run == null;
+      if (run != null) {
+        on.unansweredResends += run.writes().size();
+        transmit(on, run, nowNanos);
+      }
     }
     return on.caughtUp;
   }
@@ -263,8 +264,7 @@ final class WriteStream {
     /** Whether all of the earlier streams' writes have been sent again. */
     private boolean caughtUp;
 
-    /** The first id of the batch that was last sent again, until any of it is answered. */
-    private long awaitedId;
+    private int unansweredResends;
 
     Call(Connection node) {
       this.node = node;
@@ -356,9 +356,7 @@ final class WriteStream {
 
     private void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {
       sent.answer(firstId, count, outcome, ended);
-      if (firstId + count > awaitedId) {
-        awaitedId = 0;
-      }
+      unansweredResends = (int) Math.max(0, unansweredResends - count);
     }
 
     @Override

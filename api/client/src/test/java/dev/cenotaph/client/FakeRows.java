@@ -23,6 +23,7 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,8 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   @Override
   public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> replies) {
+    // As on a real node, an answer on a stream that its client has given up goes nowhere.
+    ((ServerCallStreamObserver<WriteReply>) replies).setOnCancelHandler(() -> {});
     return observer(
         batch -> {
           batches.incrementAndGet();

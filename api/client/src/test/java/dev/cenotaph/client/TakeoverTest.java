@@ -108,6 +108,27 @@ class TakeoverTest {
   }
 
   @Test
+  void aResentWriteWhoseAuditIsSlowHoldsUpNoOther() throws Exception {
+    StoreClient docs = docs(OPTIONS);
+    first.script =
+        write -> {
+          if (!write.write().getKey().endsWith("0")) {
+            write.accept();
+          }
+        };
+    second.script = first.script;
+    List<CompletableFuture<Outcome>> before = write(docs, 1000, 1050);
+    assertThat(before.get(49).get()).isEqualTo(Outcomes.ACCEPTED);
+
+    map.elect("docs-1");
+    await().until(() -> docs.primary(0).equals("docs-1"));
+
+    assertThat(docs.write(put("k1051")).get()).isEqualTo(Outcomes.ACCEPTED);
+    assertThat(before.get(0)).isNotDone();
+    assertThat(second.keys()).containsExactly("k1000", "k1010", "k1020", "k1030", "k1040", "k1051");
+  }
+
+  @Test
   void aPrimaryThatIsGettingReadyIsOnlyProbedAndItsStaleHintIsIgnored() throws Exception {
     StoreClient docs = docs(OPTIONS);
     first.staySilent();
