@@ -67,12 +67,15 @@ class RightsTest {
           Members/Commit: authority-1
           Members/Poll: authority-1
           Participation/Barrier: copy-0 notes-0
+          Participation/ChangeShard: copy-0 notes-0
           Participation/Confirm: copy-0 notes-0
           Participation/Head: copy-0 notes-0
           Participation/Record: copy-0 notes-0
           Participation/Start: copy-0 notes-0
           Peer/AwaitApplied: authority-1
           Peer/Cleared: authority-1
+          Peer/Sighted: authority-1
+          Shards/Watch: operator auditor writer other-writer authority-1 copy-0 notes-0
           Survivor/Admit: authority-1
           Survivor/Fetch: authority-1
           Survivor/Survey: authority-1

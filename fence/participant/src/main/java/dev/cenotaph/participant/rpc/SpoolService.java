@@ -29,14 +29,15 @@ public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
   @Override
   public void keep(KeepRequest request, StreamObserver<KeepReply> reply) {
     String caller = Callers.require(Role.NODE).name();
+    if (!StoreSpec.storeOfNode(caller).equals(store)
+        || request.getBatchesList().stream()
+            .anyMatch(
+                batch -> !batch.getStore().equals(store) || !batch.getNode().equals(caller))) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("This node keeps only the own refusals of the nodes of " + store)
+          .asRuntimeException();
+    }
     for (RefusalBatch batch : request.getBatchesList()) {
-      if (!StoreSpec.storeOfNode(caller).equals(store)
-          || !batch.getStore().equals(store)
-          || !batch.getNode().equals(caller)) {
-        throw Status.PERMISSION_DENIED
-            .withDescription("This node keeps only the own refusals of the nodes of " + store)
-            .asRuntimeException();
-      }
       checkArgument(batch.getActionsCount() == 0, "Only refusals can be kept");
       Refusals.check(batch);
     }
