@@ -327,7 +327,9 @@ public final class WriteLog implements AutoCloseable {
    * blocks holds up every sync meanwhile, so a call frees little, and more if it has fallen behind.
    */
   public void dropTowards(long offset, long keepBytes) {
-    dropThrough(segments.startAfterShare(offset, STEPS_TO_DROP_ALL), keepBytes);
+    // The step ends just inside a segment, or the one before might have to stay.
+    long step = segments.startAfterShare(offset, STEPS_TO_DROP_ALL);
+    dropThrough(Math.min(offset, step + 1), keepBytes);
   }
 
   /**
