@@ -185,6 +185,7 @@ final class ShardWorker {
     if (queue.closed()) {
       stopped.complete(null);
     } else if (Futures.transientFailure(failure)) {
+      failures.retrying(shard, failure);
       AFTER_PAUSE.execute(retry);
     } else {
       LOG.error("The workers of {} have stopped", queue.name(), failure);
