@@ -221,7 +221,7 @@ public final class StoreClient {
 
   /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */
   public CompletableFuture<List<Long>> countEach(int shard, List<String> subjects) {
-    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), countEachRequest(subjects))
+    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), countEachRequest(shard, subjects))
         .thenApply(CountEachReply::getRowsList);
   }
 
@@ -229,7 +229,7 @@ public final class StoreClient {
   public CompletableFuture<List<Long>> countEach(int shard, String node, List<String> subjects) {
     return shards
         .get(shard)
-        .callCopy(node, RowsGrpc.getCountEachMethod(), countEachRequest(subjects), deadline)
+        .callCopy(node, RowsGrpc.getCountEachMethod(), countEachRequest(shard, subjects), deadline)
         .thenApply(CountEachReply::getRowsList);
   }
 
@@ -343,8 +343,8 @@ public final class StoreClient {
     return GetRequest.newBuilder().setSubject(Ids.subject(subject)).setKey(Ids.key(key)).build();
   }
 
-  private static CountEachRequest countEachRequest(List<String> subjects) {
-    CountEachRequest.Builder request = CountEachRequest.newBuilder();
+  private static CountEachRequest countEachRequest(int shard, List<String> subjects) {
+    CountEachRequest.Builder request = CountEachRequest.newBuilder().setShard(shard);
     subjects.forEach(subject -> request.addSubjects(Ids.subject(subject)));
     return request.build();
   }

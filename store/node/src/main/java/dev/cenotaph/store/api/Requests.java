@@ -73,7 +73,7 @@ record Requests(Router router, MeterRegistry meters) {
   }
 
   CompletableFuture<Long> count(String subject) {
-    return countEach(List.of(subject)).thenApply(counts -> counts[0]);
+    return countEach(null, List.of(subject)).thenApply(counts -> counts[0]);
   }
 
   /** A count that only the primary answers, since any other copy may be behind, or empty. */
@@ -83,14 +83,15 @@ record Requests(Router router, MeterRegistry meters) {
     return new Read<>(copy, (engine, filter) -> engine.verifier().count(everyRow)[0]);
   }
 
-  CompletableFuture<long[]> countEach(List<String> subjects) {
+  CompletableFuture<long[]> countEach(@Nullable Long shard, List<String> subjects) {
     checkArgument(
         subjects.size() <= Limits.PAGE_ROWS,
         "One call counts at most %s subjects",
         Limits.PAGE_ROWS);
     Map<Store, List<Integer>> places = new HashMap<>();
     for (int i = 0; i < subjects.size(); i++) {
-      Store copy = router.holding(Ids.subject(subjects.get(i)));
+      String subject = Ids.subject(subjects.get(i));
+      Store copy = shard == null ? router.holding(subject) : router.byShard(shard);
       places.computeIfAbsent(copy, any -> new ArrayList<>()).add(i);
     }
     long[] counts = new long[subjects.size()];

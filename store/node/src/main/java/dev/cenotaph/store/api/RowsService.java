@@ -127,7 +127,11 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.values());
     answer(
         client,
-        reads.atGate(CallCosts.claim(), () -> requests.countEach(request.getSubjectsList())),
+        reads.atGate(
+            CallCosts.claim(),
+            () ->
+                requests.countEach(
+                    shard(request.hasShard(), request.getShard()), request.getSubjectsList())),
         rows -> CountEachReply.newBuilder().addAllRows(Longs.asList(rows)).build());
   }
 

@@ -72,6 +72,8 @@ class RoutingTest {
         .containsExactlyInAnyOrder(1L, 3L);
     var held = CountEachRequest.newBuilder().addAllSubjects(List.of(of(2), of(3), of(0)));
     assertThat(rpc.countEach(held.build()).getRowsList()).containsExactly(1L, 0L, 1L);
+    assertThat(rpc.countEach(held.clone().setShard(2).build()).getRowsList())
+        .containsExactly(1L, 0L, 0L);
     assertThatThrownBy(() -> rpc.countEach(held.addSubjects(of(1)).build()))
         .hasMessageContainingAll("ABORTED", "other:2");
   }
