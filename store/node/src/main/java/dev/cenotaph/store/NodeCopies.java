@@ -21,6 +21,8 @@ public interface NodeCopies {
   /** In shard order, and never none. */
   List<Store> copies();
 
-  /** The shard's primary, as far as this node knows. */
+  String name();
+
+  /** The shard's primary, as far as this node knows, unless that is this node. */
   @Nullable NodeSpec primaryOf(int shard);
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kept the copy that the node now starts from; null on a replica, which seeds itself
  * @param others the other copies that were found
- * @param absent the replicas that did not answer, and keep whatever more they hold
+ * @param absent the replicas and copies that did not answer, and keep whatever more they hold
  * @param recordedOffset how far the authority knew the lost log to have reached
  * @param setAside the backup in which the node's own data went, if it had rows that were given up
  */

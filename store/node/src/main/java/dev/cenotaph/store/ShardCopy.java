@@ -74,17 +74,19 @@ public final class ShardCopy implements Store, Closeable {
     return context.identity().node().equals(role.primary());
   }
 
-  /** The map may be ahead of the copy, but cannot know better that the copy itself leads. */
+  /**
+   * The other node that leads. The map may be ahead of the copy. A copy that has won turns calls
+   * away until it serves, and must not send them to itself.
+   */
   @Nullable NodeSpec primary() {
     Peers peers = context.peers();
     String name = role.loss() == null ? role.primary() : null;
     if (name == null) {
       name = peers.primaryOf(spec.name(), shard());
-      if (name == null || name.equals(context.identity().node())) {
-        return null;
-      }
     }
-    return peers.node(name).orElse(null);
+    return name == null || name.equals(context.identity().node())
+        ? null
+        : peers.node(name).orElse(null);
   }
 
   @Override

@@ -138,6 +138,11 @@ public final class StoreNode implements NodeCopies, Closeable {
   }
 
   @Override
+  public String name() {
+    return config.name();
+  }
+
+  @Override
   public boolean replicated() {
     return peers.replicated();
   }

@@ -28,12 +28,17 @@ final class ScriptedFencing implements Fencing, Gate {
   private final NodeRecord record;
   private final Optional<LogMark> logAtStart;
   private final long incarnation;
+  private final ShardChannel shard;
   private volatile boolean open;
 
   /** What the authority keeps of one node. */
   static final class NodeRecord {
     volatile boolean reachable = true;
     String node;
+
+    /** Null if the node holds its shard's only copy. */
+    ScriptedShard shard;
+
     long incarnation;
     volatile Optional<LogMark> log = Optional.of(LogMark.getDefaultInstance());
   }
@@ -43,11 +48,15 @@ final class ScriptedFencing implements Fencing, Gate {
     this.record = record;
     incarnation = record.reachable ? ++record.incarnation : 0;
     logAtStart = record.log;
+    shard =
+        record.shard == null
+            ? new OnlyCopy(record.node, incarnation > 0)
+            : record.shard.channel(record.node, tombstones());
   }
 
   @Override
   public ShardChannel shard() {
-    return new OnlyCopy(record.node, incarnation > 0);
+    return shard;
   }
 
   @Override

@@ -25,6 +25,7 @@ import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Backups;
@@ -69,8 +70,10 @@ final class TestNode implements AutoCloseable {
   private final String store;
   private final StoreKind kind;
   private final AtomicInteger primaryPort;
+  private ThreeCopies copies;
+  private int number;
   private StoreNode host;
-  private ShardCopy node;
+  private volatile ShardCopy node;
   private Server server;
   private volatile LiveParticipant.Store openStore;
   private volatile ScriptedFencing fencing;
@@ -78,6 +81,15 @@ final class TestNode implements AutoCloseable {
   /** A primary named "main". */
   TestNode(Path dir, StoreKind kind) {
     this(dir, "main", kind, ConcurrentHashMap.newKeySet(), new AtomicInteger());
+  }
+
+  /** One of three copies. */
+  TestNode(Path dir, StoreKind kind, ThreeCopies copies, int number) {
+    this(dir, "main", kind, copies.erased, new AtomicInteger());
+    this.copies = copies;
+    this.number = number;
+    replicas = List.of();
+    record.shard = copies.authority;
   }
 
   private TestNode(Path dir, String store, StoreKind kind, Set<String> erased, AtomicInteger port) {
@@ -109,8 +121,12 @@ final class TestNode implements AutoCloseable {
     delete(home());
   }
 
+  String name() {
+    return store + "-" + number;
+  }
+
   Path home() {
-    return dir.resolve(store + "-0");
+    return dir.resolve(name());
   }
 
   /** Starts a primary that has lost its log, and repairs it. */
@@ -126,18 +142,21 @@ final class TestNode implements AutoCloseable {
 
   NodeConfig config() {
     List<StoreSpec> stores = new ArrayList<>();
-    stores.add(new StoreSpec("main", kind, 1, null).on(schedule));
+    StoreSpec main = new StoreSpec("main", kind, 1, null).on(schedule);
+    stores.add(copies == null ? main : main.withCopies(3, 0));
     replicas.forEach(name -> stores.add(new StoreSpec(name, kind, 1, "main").on(schedule)));
     List<NodeSpec> nodes = new ArrayList<>();
     List<Grant> grants = new ArrayList<>();
     for (StoreSpec spec : stores) {
-      String name = spec.nodeName(0);
-      String data = dir.resolve(name).resolve("data").toString();
-      nodes.add(
-          new NodeSpec(name, spec.name(), 0, "", "127.0.0.1:" + primaryPort, List.of(), data, ""));
-      grants.add(Grant.of(name, Role.NODE, name));
+      for (int i = 0; i < spec.nodeCount(); i++) {
+        String name = spec.nodeName(i);
+        String data = dir.resolve(name).resolve("data").toString();
+        String rpc = "127.0.0.1:" + (copies == null ? primaryPort.get() : copies.ports.get(i));
+        nodes.add(new NodeSpec(name, spec.name(), i, "", rpc, List.of(), data, ""));
+        grants.add(Grant.of(name, Role.NODE, name));
+      }
     }
-    String name = store + "-0";
+    String name = name();
     Path home = home();
     var folders = new NodeConfig.Folders(home + "/log", home + "/backups", home + "/spool");
     var cluster = new ClusterMap("test", stores, nodes);
@@ -150,7 +169,7 @@ final class TestNode implements AutoCloseable {
   }
 
   Layout layout() {
-    return Layout.of(config());
+    return Layout.of(config(), 0);
   }
 
   ShardCopy store() {
@@ -210,6 +229,20 @@ final class TestNode implements AutoCloseable {
     awaitServing();
   }
 
+  /** Whether it runs, and answers reads as its shard's primary. */
+  boolean leads() {
+    ShardCopy now = node;
+    return now != null && now.read((engine, filter) -> true).exceptionally(failure -> false).join();
+  }
+
+  /** Whether it is this process, and serves. */
+  boolean serves(CopyProcess process) {
+    ShardCopy now = node;
+    return now != null
+        && fencing.shard().bootId() == process.getBootId()
+        && now.status().notServing() == null;
+  }
+
   Condition condition() {
     return fencing.condition();
   }
@@ -242,10 +275,14 @@ final class TestNode implements AutoCloseable {
   }
 
   Outcome write(String subject, String key, Value value) throws Exception {
+    return write(new Write(0, subject, 1, key, value));
+  }
+
+  Outcome write(Write write) throws Exception {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     node.writer()
         .write(
-            List.of(new Write(0, subject, 1, key, value)),
+            List.of(write),
             new Outcomes() {
               @Override
               public void accepted(List<Write> writes) {
@@ -253,7 +290,7 @@ final class TestNode implements AutoCloseable {
               }
 
               @Override
-              public void refused(Write write, Refused refused) {
+              public void refused(Write each, Refused refused) {
                 outcome.complete(REFUSED);
               }
 

@@ -61,13 +61,14 @@ final class ShardLedger {
   }
 
   /**
-   * Applies the change if it is allowed, and gives the state that results.
+   * Applies the change if it is allowed, and gives the state that results. A copy that is written
+   * off may claim too, since it may alone hold confirmed writes. It then only feeds the others.
    *
    * @param bootId of the caller, which is the copy's current incarnation
    */
   ShardState change(Member caller, long bootId, ShardChange change) {
     ShardState old = book.state(caller.id());
-    if (change.getVersion() != old.getVersion() || caller.writtenOff()) {
+    if (change.getVersion() != old.getVersion()) {
       return old;
     }
     CopyProcess self = CopyProcess.newBuilder().setNode(caller.name()).setBootId(bootId).build();

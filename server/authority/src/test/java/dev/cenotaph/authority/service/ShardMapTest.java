@@ -126,12 +126,12 @@ class ShardMapTest extends AuthorityFixture {
   }
 
   @Test
-  void aWrittenOffCopyCannotClaimUntilItStartsOnANewDisk() {
+  void aWrittenOffCopyMayClaimAndIsMarkedUntilItStartsOnANewDisk() {
     start(C, 0, 5);
     WriteOff.Builder order = WriteOff.newBuilder().setNode("bank-2").setReason("Gone");
     witnessed(authority.controls().change(Control.newBuilder().setWriteOff(order), "ann"));
     assertThat(state().getCopies(2).getWrittenOff()).isTrue();
-    assertThat(send(C, claim(C)).getState().getEpoch()).isZero();
+    assertThat(send(C, claim(C)).getState().getEpoch()).isOne();
 
     StartReply anew = start(C.toBuilder().setBootId(99).build(), 1, 6);
 

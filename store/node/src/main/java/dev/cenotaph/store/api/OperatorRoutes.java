@@ -57,11 +57,12 @@ record OperatorRoutes(Router router, ActionAudit actions) {
     if (node.replicated()) {
       ArrayNode copies = status.putArray("copies");
       for (Store copy : node.copies()) {
-        NodeSpec primary = node.primaryOf(copy.shard());
+        NodeSpec other = node.primaryOf(copy.shard());
+        String self = copy.leads() ? node.name() : null;
         copies
             .addObject()
             .put("shard", copy.shard())
-            .put("primary", primary == null ? null : primary.name())
+            .put("primary", other == null ? self : other.name())
             .setAll(Json.MAPPER.<ObjectNode>valueToTree(copy.status()));
       }
     }

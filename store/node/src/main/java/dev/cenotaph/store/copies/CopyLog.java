@@ -288,12 +288,6 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     }
   }
 
-  /** Of the copies that answer while the shard has no primary, one with a better log, or null. */
-  public CompletableFuture<@Nullable String> betterCopy() {
-    return CompletableFuture.supplyAsync(
-        () -> role == null ? null : role.election().betterCopy(), loop);
-  }
-
   /** Has this copy take over as soon as another answers, though writes may be missing. */
   public void acceptLoss() {
     loop.execute(

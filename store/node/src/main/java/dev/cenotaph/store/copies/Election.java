@@ -135,14 +135,6 @@ final class Election {
     }
   }
 
-  /** The copy with the best log, if that is not this one. */
-  @Nullable String betterCopy() {
-    return best(stances.values())
-        .filter(best -> BY_LOG.compare(best.stance(), owner.stance()) > 0)
-        .map(best -> best.from().getNode())
-        .orElse(null);
-  }
-
   /** Lets this copy win whatever may be missing, until the shard has a primary. */
   void acceptLoss() {
     acceptsLoss = true;

@@ -205,6 +205,19 @@ public final class Backups implements BackupCatalog {
     }
   }
 
+  /** Finishes deleting those that have expired. On the thread that prunes. */
+  public void finishPruning() throws IOException {
+    List<Backup> unfinished;
+    synchronized (this) {
+      unfinished = leaving.stream().filter(this::leavesWhole).toList();
+    }
+    drop(unfinished);
+  }
+
+  private boolean leavesWhole(Backup backup) {
+    return all().stream().noneMatch(kept -> kept.folder().equals(backup.folder()));
+  }
+
   /** Says whether any is still on the disk. A scrub may be replacing one, which waits for that. */
   private synchronized boolean leave(List<Backup> dropped) {
     Set<Path> folders = dropped.stream().map(Backup::folder).collect(Collectors.toSet());
@@ -294,7 +307,7 @@ public final class Backups implements BackupCatalog {
     long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
     Folders.Deleter inTime = folder -> budget.deleteFolder(folder, blobs, untilNanos);
     for (Backup backup : due()) {
-      boolean replaced = all().stream().anyMatch(kept -> kept.folder().equals(backup.folder()));
+      boolean replaced = !leavesWhole(backup);
       if (!(replaced ? inTime.delete(backup.data()) : Folders.retire(backup.folder(), inTime))) {
         return;
       }

@@ -39,6 +39,11 @@ public record DiskId(int format, long id, long wipedId) {
     draw(layout, of(layout).id());
   }
 
+  /** Gives the disk another id, though some rows remain on it. */
+  public static void renewed(Layout layout) throws IOException {
+    draw(layout, 0);
+  }
+
   private static DiskIdentity draw(Layout layout, long wipedId) throws IOException {
     var drawn = new DiskId(FORMAT, new SecureRandom().nextLong(1, Long.MAX_VALUE), wipedId);
     List<Path> folders = onOtherDisks(layout);

@@ -5,13 +5,20 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Carries a backup's files from one node to another, in pieces. */
@@ -42,16 +49,59 @@ public final class FolderTransfer {
     }
   }
 
-  public static void receive(Path root, BackupPiece piece) throws IOException {
-    Path path = root.resolve(piece.getPath()).normalize();
-    if (!path.startsWith(root.normalize())) {
-      throw new IOException("The other node sent a path outside its backup");
+  /**
+   * Fetches a backup from a primary, to lie beside the data until it is swapped in. A failure
+   * leaves nothing of it. The caller must end the call, in case it failed here.
+   *
+   * @param progress is run at each piece
+   */
+  public static void fetch(Channel primary, Position from, DataFolder data, Runnable progress)
+      throws IOException {
+    try {
+      var receiver = new Receiver(data.prepare());
+      for (var pieces = ReplicationGrpc.newBlockingStub(primary).seed(from); pieces.hasNext(); ) {
+        receiver.receive(pieces.next());
+        progress.run();
+      }
+    } catch (IOException | StatusRuntimeException e) {
+      // No sweep or purge would reach the rows of half a backup.
+      data.tidy();
+      throw e;
     }
-    if (piece.getFolder()) {
-      Files.createDirectories(path);
-    } else {
+  }
+
+  /**
+   * Writes pieces into a folder. It syncs as it goes, for the reason that {@link DiskBudget} gives.
+   */
+  public static final class Receiver {
+    private static final int BLOCK_BYTES = 4096;
+
+    private final Path root;
+    private final Set<Path> unsynced = new HashSet<>();
+    private long unsyncedBytes;
+
+    public Receiver(Path root) {
+      this.root = root.normalize();
+    }
+
+    public void receive(BackupPiece piece) throws IOException {
+      Path path = root.resolve(piece.getPath()).normalize();
+      if (!path.startsWith(root)) {
+        throw new IOException("The other node sent a path outside its backup");
+      }
+      if (piece.getFolder()) {
+        Files.createDirectories(path);
+        return;
+      }
       try (OutputStream out = Files.newOutputStream(path, CREATE, APPEND)) {
         piece.getBytes().writeTo(out);
+      }
+      unsynced.add(path);
+      unsyncedBytes += Math.max(BLOCK_BYTES, piece.getBytes().size());
+      if (unsyncedBytes >= DiskBudget.SYNC_BYTES) {
+        Folders.sync(unsynced);
+        unsynced.clear();
+        unsyncedBytes = 0;
       }
     }
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 
 /** Operations on whole folders. */
@@ -49,9 +50,12 @@ public final class Folders {
     }
   }
 
-  /** In parallel, so that the file system can commit many small files together. */
   static void sync(Path folder) throws IOException {
-    List<Path> paths = FileTrees.walk(folder);
+    sync(FileTrees.walk(folder));
+  }
+
+  /** In parallel, so that the file system can commit many small files together. */
+  static void sync(Collection<Path> paths) throws IOException {
     try {
       paths.parallelStream().forEach(path -> Io.run(() -> DurableFiles.sync(path)));
     } catch (UncheckedIOException e) {

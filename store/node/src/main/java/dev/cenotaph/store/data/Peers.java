@@ -155,6 +155,14 @@ public final class Peers {
         .isPresent();
   }
 
+  /** The copies of a shard that has stopped, of which any may be repaired. None if it has not. */
+  public List<NodeSpec> copiesIfStopped(String storeName, int shard) {
+    return state(storeName, shard).filter(state -> !state.getStoppedBecause().isEmpty()).stream()
+        .flatMap(state -> state.getCopiesList().stream())
+        .flatMap(copy -> node(copy.getNode()).stream())
+        .toList();
+  }
+
   private Optional<ShardState> state(String storeName, int shard) {
     return Optional.ofNullable(heard.get(storeName))
         .filter(shards -> shard < shards.getShardsCount())

@@ -38,7 +38,8 @@ public final class ReplicationWire {
   public static ReplicationException failure(Status status) {
     Kind kind =
         switch (status.getCode()) {
-          case OK, UNAVAILABLE, ABORTED, CANCELLED, INTERNAL, UNKNOWN -> Kind.AWAY;
+          case OK, UNAVAILABLE, ABORTED, CANCELLED, DEADLINE_EXCEEDED, INTERNAL, UNKNOWN ->
+              Kind.AWAY;
           case DATA_LOSS -> Kind.LOG_LOST;
           case OUT_OF_RANGE -> Kind.NEEDS_SEED;
           case FAILED_PRECONDITION -> Kind.DIVERGED;

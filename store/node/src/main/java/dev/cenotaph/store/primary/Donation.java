@@ -39,9 +39,10 @@ final class Donation implements StreamObserver<BackupPiece> {
   /** Blocks until the whole backup is in the folder. */
   void writeTo(Path folder) throws IOException {
     try {
+      var receiver = new FolderTransfer.Receiver(folder);
       call.request(PIECES_AHEAD);
       for (BackupPiece piece = next(); piece != null; piece = next()) {
-        FolderTransfer.receive(folder, piece);
+        receiver.receive(piece);
         call.request(1);
       }
     } catch (IOException e) {

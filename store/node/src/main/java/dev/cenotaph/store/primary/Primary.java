@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Suppliers;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.GateClosedException;
-import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
@@ -57,12 +57,15 @@ public final class Primary implements NodeRole {
 
   @Override
   public @Nullable String loss() {
-    return current.log().loss();
+    return current.whyOut();
   }
 
   @Override
   public CompletableFuture<Void> confirmPrimary() {
-    return current.log().confirmPrimary();
+    PrimaryIncarnation now = current;
+    return now.whyOut() == null
+        ? now.log().confirmPrimary()
+        : CompletableFuture.failedFuture(new NotPrimaryException());
   }
 
   @Override
@@ -95,9 +98,7 @@ public final class Primary implements NodeRole {
     if (sound.isEmpty()) {
       return;
     }
-    if (now.log().loss() != null) {
-      answers.turnAway(sound, TurnedAway.Cause.OVERLOADED, whyOut(now));
-    } else if (log == null || log.isClosed()) {
+    if (log == null || log.isClosed()) {
       answers.notPrimary(sound);
     } else {
       now.store().fencing().gate().write(new ClientBatch(sound, answers, log, now.repeats(log)));
@@ -108,7 +109,7 @@ public final class Primary implements NodeRole {
   public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
     PrimaryIncarnation now = current;
     WriteLog log = now.log().log();
-    GroupCommit writer = now.log().writer();
+    GroupCommit writer = now.whyOut() == null ? now.log().writer() : null;
     if (writer == null && now.log().loss() == null) {
       return CompletableFuture.failedFuture(new NotPrimaryException());
     }
@@ -126,27 +127,33 @@ public final class Primary implements NodeRole {
   public RepairReport acceptLoss(RepairOptions options) throws IOException {
     boolean alone = current.log().loss() != null;
     if (!alone) {
-      checkState(
-          current.log().gap() != null,
-          "This node has not lost its log, and its shard has not stopped");
-      String better = current.log().betterCopy().join();
-      checkState(better == null, "%s holds more of the shard, so accept the loss there", better);
+      checkStopped();
     }
-    WriteLog kept = current.log().log();
-    RepairReport report =
-        kept == null
-            ? repair(options)
-            : new RepairReport(
-                new RepairReport.Copy(context.identity().node(), null, kept.durableOffset()),
-                List.of(),
-                List.of(),
-                0,
-                null);
+    Repair repair = new Repair(context, current, survivors, options);
+    try {
+      if (!alone) {
+        recordLoss();
+        checkStopped();
+      }
+    } catch (IllegalStateException e) {
+      context.data().tidy();
+      throw e;
+    }
+    RepairReport report = reopenAfter(true, repair::carryOut);
     if (!alone) {
-      recordLoss();
       current.log().acceptLoss();
     }
     return report;
+  }
+
+  private void checkStopped() {
+    checkState(
+        current.shardHasStopped(),
+        "This node has not lost its log, and its shard has not stopped%s",
+        current.log().gap() == null
+            ? ""
+            : " yet. Start another copy, empty if its disk is gone, and ask again");
+    checkState(!current.reseed().underWay(), "This copy is being rebuilt. Ask again");
   }
 
   /** A shard with one copy needs no such call, because the mark of its new log shows the loss. */
@@ -163,27 +170,17 @@ public final class Primary implements NodeRole {
         recorded, "The authority has not recorded the loss, so the shard stays stopped. Ask again");
   }
 
-  private RepairReport repair(RepairOptions options) throws IOException {
-    Repair repair = new Repair(context, current, survivors, options);
-    try {
-      current.close();
-      RepairReport report = repair.carryOut();
-      current = new PrimaryIncarnation(context);
-      return report;
-    } catch (IOException | RuntimeException e) {
-      Fatal.halt("Cannot start a new log", e);
-      throw e;
-    }
-  }
-
   @Override
   public void maintain() throws IOException {
+    String primary = primary();
+    if (primary != null || current.shardHasStopped()) {
+      current.reseed().keepOnlyFrom(primary);
+    }
     Lineage seeded = current.reseed().ready();
-    if (current.isObsolete()) {
-      LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
-      reopenAfter(() -> PrimaryFiles.wipe(context));
-    } else if (seeded != null) {
-      reopenAfter(() -> Reseed.swapIn(context, seeded, current.log()));
+    if (seeded != null && !current.isObsolete()) {
+      replaceBy(seeded, () -> Reseed.swapIn(context, seeded, current.log()));
+    } else if (primary != null && current.isObsolete()) {
+      new OtherCopies(context).ask(primary).map(Holding::lineage).ifPresent(this::wipe);
     }
     WriteLog log = current.log().log();
     StoreIncarnation store = current.store();
@@ -199,13 +196,39 @@ public final class Primary implements NodeRole {
     }
   }
 
-  private void reopenAfter(Io.Action change) {
+  private void wipe(Lineage primary) {
+    LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
+    replaceBy(primary, () -> PrimaryFiles.wipe(context, primary));
+  }
+
+  /**
+   * Records that the primary lacks were never confirmed, unless it has accepted a loss since. Its
+   * log then starts far beyond this one's end.
+   */
+  private void replaceBy(Lineage primary, Io.Action change) {
+    LogMarker end = current.holding().reaches();
+    boolean givenUp =
+        !primary.includesRecordsOf(end)
+            && (!primary.includesRecordsOf(current.store().applied())
+                || primary.newest().after() - end.offset() > WriteLog.OFFSETS_SKIPPED / 2);
+    reopenAfter(
+        givenUp,
+        () -> {
+          change.run();
+          return true;
+        });
+  }
+
+  /** See {@link PrimaryIncarnation#close(boolean)}. */
+  private <T> T reopenAfter(boolean applyAll, Io.Call<T> change) {
     try {
-      current.close();
-      change.run();
+      current.close(applyAll);
+      T result = change.call();
       current = new PrimaryIncarnation(context);
+      return result;
     } catch (IOException | RuntimeException e) {
-      Fatal.halt("Cannot replace the data folder", e);
+      Fatal.halt("Cannot replace the copy's data and log", e);
+      throw new IllegalStateException(e);
     }
   }
 

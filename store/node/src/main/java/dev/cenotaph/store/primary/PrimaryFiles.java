@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
@@ -12,10 +14,12 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.DiskId;
 import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.InboundFiles;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
+import org.slf4j.LoggerFactory;
 
 /** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
 record PrimaryFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
@@ -40,14 +44,39 @@ record PrimaryFiles(CopyContext context, CopyLog copyLog) implements InboundFile
     mark().write(swept);
   }
 
-  /** Deletes every file of a closed copy that holds a row, and then gives its disk a new id. */
-  static void wipe(CopyContext context) throws IOException {
+  /**
+   * Removes a closed copy's log and backups, which its primary's replace. Rows that the primary
+   * does not have stay, in backups that are set aside.
+   */
+  static void giveUp(CopyContext context, Lineage primary) throws IOException {
+    LogMarker own = context.data().marker();
+    if (!primary.includesRecordsOf(own)) {
+      try (JournaledEngine engine = context.openEngine()) {
+        Path aside = context.backups().takeAside(engine, own).folder();
+        LoggerFactory.getLogger(PrimaryFiles.class)
+            .warn("This copy held rows that its primary does not. They are kept in {}", aside);
+      }
+    }
     Folders.retire(context.layout().writes());
+    context.backups().setAside(backup -> !primary.includesRecordsOf(backup.marker()));
+    context.backups().drop(context.backups().restorable());
+  }
+
+  /**
+   * Empties a closed copy, and then gives its disk a new id. The disk counts as wiped only if
+   * {@link #giveUp} had no rows to keep.
+   */
+  static void wipe(CopyContext context, Lineage primary) throws IOException {
+    giveUp(context, primary);
     deleteLostLogs(context);
-    context.backups().drop(context.backups().all());
+    context.backups().finishPruning();
     context.data().prepare();
     context.data().swapIn();
-    DiskId.wiped(context.layout());
+    if (context.backups().all().isEmpty()) {
+      DiskId.wiped(context.layout());
+    } else {
+      DiskId.renewed(context.layout());
+    }
   }
 
   private static void deleteLostLogs(CopyContext context) throws IOException {

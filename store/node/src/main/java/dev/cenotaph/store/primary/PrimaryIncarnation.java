@@ -17,12 +17,17 @@ import dev.cenotaph.store.copies.CopyLoops;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogEnvironment;
+import dev.cenotaph.store.log.LogReader;
+import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Recovery;
+import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.replication.Snapshot;
 import dev.cenotaph.store.replication.StoredData;
 import java.io.Closeable;
@@ -33,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A copy's open data together with its log, on real threads, files and connections. Even if writes
@@ -46,6 +52,11 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
   private final LogThreads threads = new LogThreads();
   private final CopyContext context;
   private final CopyLog log;
+
+  /** The log that continues the data, even if its end is damaged. */
+  private final @Nullable WriteLog records;
+
+  private final CheckedShard shard;
   private final StoreIncarnation store;
   private final Acks acks = new Acks();
   private final Map<GroupCommit, Repeats> repeats = new MapMaker().weakKeys().makeMap();
@@ -57,6 +68,7 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
     Recovery.Result recovered =
         Recovery.recover(context.layout().writeLog(), new Folders(context), new SecureRandom());
     this.context = context;
+    records = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     LogEnvironment env =
         threads.environment(context.tuning().segmentBytes(), context.logSyncNanos());
     log =
@@ -65,7 +77,12 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
     store = new StoreIncarnation(context, new PrimaryFiles(context, log));
     link = new GrpcCopyLink(context, network, log::disconnected);
     reseed = new Reseed(context);
-    log.start(new CopyLog.Links(store, store.fencing(), store.fencing().shard(), link, this));
+    shard =
+        new CheckedShard(
+            store.fencing().shard(),
+            context.identity(),
+            () -> records == null ? 0 : records.epochNumber());
+    log.start(new CopyLog.Links(store, store.fencing(), shard, link, this));
   }
 
   @Override
@@ -126,9 +143,43 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
     return log;
   }
 
+  /** Whether the shard waits for a copy to return, or for an operator. */
+  boolean shardHasStopped() {
+    return shard.hasStopped() && log.primary() == null;
+  }
+
+  /** Why it answers no client, whoever leads. */
+  @Nullable String whyOut() {
+    return log.loss() == null ? shard.whyBarred() : log.loss();
+  }
+
+  /** How far the data goes together with the log, which a follower applies only in part. */
+  Holding holding() {
+    return holdingThrough(records == null ? 0 : records.durableOffset());
+  }
+
+  /** The same, after reading the log to find any damage. */
+  Holding soundHolding() throws IOException {
+    return holdingThrough(
+        records == null || log.loss() != null
+            ? 0
+            : Recovery.readableEnd(records, store.applier().offset()));
+  }
+
+  private Holding holdingThrough(long logEnd) {
+    String node = context.identity().node();
+    LogMarker applied = store.applied();
+    if (records == null || log.loss() != null) {
+      return new Holding(node, null, applied, context.data().lineage());
+    }
+    Lineage lineage = records.lineage();
+    LogMarker end = new LogMarker(lineage.writerOf(logEnd), logEnd);
+    return new Holding(node, null, logEnd > applied.offset() ? end : applied, lineage);
+  }
+
   @Nullable String notServing() {
-    if (log.loss() != null) {
-      return log.loss();
+    if (whyOut() != null) {
+      return whyOut();
     }
     if (reseed.underWay()) {
       return "It is being rebuilt from another copy";
@@ -152,6 +203,14 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
 
   @Override
   public void close() throws IOException {
+    close(false);
+  }
+
+  /**
+   * @param applyAll whether the data is first to take in the rest of the log, because that is about
+   *     to go and may hold the last copy of confirmed writes
+   */
+  void close(boolean applyAll) throws IOException {
     log.stop().join();
     reseed.close();
     link.close();
@@ -159,9 +218,28 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
     feed.close();
     apply.close();
     try (log;
-        threads) {
-      store.close();
+        threads;
+        store) {
+      if (applyAll && records != null && log.loss() == null) {
+        applyRest(records);
+      }
     }
+  }
+
+  /** Through the gate, which leaves out erased subjects' records. */
+  private void applyRest(WriteLog from) throws IOException {
+    Replayer replayer = store.replayer();
+    context.data().keep(from.lineage());
+    try (LogReader reader = from.readAfter(replayer.offset())) {
+      for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
+        replayer.replay(frames, from.valueFiles());
+        store.followOn(from.lineage().writerOf(replayer.offset()));
+        replayer.room().join();
+      }
+    } catch (LogDamagedException e) {
+      LoggerFactory.getLogger(PrimaryIncarnation.class).error("The rest of the log is lost", e);
+    }
+    replayer.applied().join();
   }
 
   private record Folders(CopyContext context) implements StoredData {

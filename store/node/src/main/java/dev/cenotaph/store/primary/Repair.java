@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,29 +25,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a new log for a primary that has lost its own, from the surviving copy that goes furthest.
- * Choosing and fetching that copy change nothing, so they may fail freely. On the upkeep thread.
+ * Starts a new log for a shard that may have lost writes, from the surviving copy that goes
+ * furthest. Choosing and fetching that copy change nothing, so they may fail freely. On the upkeep
+ * thread.
  */
 final class Repair {
   static final String LOST_PREFIX = "lost-";
 
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
-  /** The primary's data, one of its backups, or a replica's copy. */
-  private record Source(String node, @Nullable Backup backup, LogMarker reaches, Lineage lineage) {
-    RepairReport.Copy copy() {
-      String folder = backup == null ? null : backup.folder().toString();
-      return new RepairReport.Copy(node, folder, reaches.offset());
-    }
-  }
-
   private final CopyContext context;
   private final DataFolder data;
   private final long recordedOffset;
-  private final List<Source> sources = new ArrayList<>();
-  private final List<String> absent;
-  private final Source own;
-  private final Source best;
+  private final List<Holding> sources = new ArrayList<>();
+  private final List<Holding> elsewhere = new ArrayList<>();
+  private final List<String> absent = new ArrayList<>();
+  private final Holding own;
+  private final Holding best;
 
   /**
    * Chooses the copy, and fetches it if it is a replica's.
@@ -61,27 +54,27 @@ final class Repair {
     this.context = context;
     data = context.data();
     recordedOffset = primary.recordedOffset();
-    own = new Source(context.identity().node(), null, primary.store().applied(), data.lineage());
-    sources.add(own);
-    for (Backup backup : context.backups().all()) {
-      sources.add(new Source(own.node(), backup, backup.marker(), own.lineage()));
-    }
-    absent = hearReplicas(survivors, options.without());
+    own = primary.soundHolding();
+    sources.addAll(own.withBackups(context));
+    hearReplicas(survivors, options.without());
     best = choose(options.from());
+    if (primary.log().loss() == null) {
+      hearOtherCopies(options.from() != null);
+    }
     if (!best.node().equals(own.node())) {
       fetch(survivors);
     }
   }
 
-  /** Adds the replicas' copies to the sources, and gives the replicas that did not answer. */
-  private List<String> hearReplicas(Survivors survivors, List<String> excused) {
+  /** Adds the replicas' copies to the sources. */
+  private void hearReplicas(Survivors survivors, List<String> excused) {
     List<String> silent = new ArrayList<>();
     context.config().cluster().stores().stream()
         .filter(store -> context.identity().store().name().equals(store.primary()))
         .forEach(store -> silent.add(store.nodeName(context.identity().shard())));
     List<String> needed = silent.stream().filter(node -> !excused.contains(node)).toList();
-    for (Survivors.Offer offer : survivors.gather(needed)) {
-      sources.add(new Source(offer.node(), null, offer.reaches(), offer.lineage()));
+    for (Holding offer : survivors.gather(needed)) {
+      sources.add(offer);
       silent.remove(offer.node());
     }
     checkState(
@@ -89,15 +82,37 @@ final class Repair {
         "No answer from %s, which may hold writes that no other copy has. Start it and ask again,"
             + " or repair without it (--without NODE)",
         String.join(", ", needed.stream().filter(silent::contains).toList()));
-    return silent;
+    absent.addAll(silent);
+  }
+
+  /** What another copy holds is repaired there, so it is only compared. */
+  private void hearOtherCopies(boolean overruled) {
+    var others = new OtherCopies(context);
+    for (String node : others.names()) {
+      others.ask(node).ifPresentOrElse(elsewhere::add, () -> absent.add(node));
+    }
+    Holding furthest =
+        Holding.furthest(elsewhere.stream())
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "No other copy answers, and a shard needs two. Start one, empty if its disk"
+                            + " is gone, and ask again if the shard is still stopped"));
+    checkState(
+        overruled || !furthest.goesFurtherThan(best),
+        "%s holds more of the shard, so accept the loss there",
+        furthest.node());
+  }
+
+  private Stream<Holding> allKnown() {
+    return Stream.concat(sources.stream(), elsewhere.stream());
   }
 
   /** Among copies that go equally far it takes the first, since local ones need no transfer. */
-  private Source choose(@Nullable String from) throws IOException {
-    Source chosen =
-        sources.stream()
-            .filter(source -> from == null || source.node().equals(from))
-            .max(Comparator.comparingLong(source -> source.reaches().offset()))
+  private Holding choose(@Nullable String from) throws IOException {
+    Holding chosen =
+        Holding.furthest(
+                sources.stream().filter(source -> from == null || source.node().equals(from)))
             .orElseThrow(() -> new IllegalStateException(from + " has offered no copy"));
     if (from == null) {
       LogMarker base = context.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
@@ -156,7 +171,7 @@ final class Repair {
     context.backups().setAside(backup -> isGivenUp(backup.marker(), lineage));
     long kept = data.marker().offset();
     // No offset of a lost record may be used again, whichever copy may still hold that record.
-    long highest = sources.stream().mapToLong(source -> source.reaches().offset()).max().orElse(0);
+    long highest = allKnown().mapToLong(source -> source.reaches().offset()).max().orElse(0);
     var random = new SecureRandom();
     LogMarker start =
         WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED, random);
@@ -170,8 +185,8 @@ final class Repair {
 
     var report =
         new RepairReport(
-            best.copy(),
-            sources.stream().filter(source -> !source.equals(best)).map(Source::copy).toList(),
+            best.describe(),
+            allKnown().filter(source -> !source.equals(best)).map(Holding::describe).toList(),
             absent,
             recordedOffset,
             setAside);
@@ -182,7 +197,7 @@ final class Repair {
   /** A backup keeps no lineage, so this looks for a copy whose lineage includes it. */
   private Lineage lineageOfBest() {
     return Stream.concat(Stream.of(best), sources.stream())
-        .map(Source::lineage)
+        .map(Holding::lineage)
         .filter(lineage -> lineage.includes(best.reaches()))
         .findFirst()
         .orElse(Lineage.endingAt(best.reaches()));

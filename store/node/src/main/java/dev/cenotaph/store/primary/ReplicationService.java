@@ -11,7 +11,6 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReplicationWire;
-import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.LogFeed;
 import dev.cenotaph.store.replication.ReplicationException;
@@ -72,7 +71,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                       () -> Io.call(primary.store()::backupAsItIs), context.upkeep())
                   .join();
             }
-            sendBackup(context, out);
+            sendBackup(copy, toCopy, out);
             stream.onCompleted();
           } catch (StatusRuntimeException e) {
             stream.onError(e);
@@ -92,11 +91,20 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return LogFeed.canSeed(log, from, context.backups().newest().map(Backup::snapshot));
   }
 
-  private static void sendBackup(CopyContext context, Outbound<BackupPiece> out)
+  private static void sendBackup(Primary from, boolean paced, Outbound<BackupPiece> out)
       throws IOException {
+    CopyContext context = from.context();
     Backup backup = context.backups().pinNewest().orElseThrow();
     try {
-      FolderTransfer.send(backup.data(), out::send);
+      var pace = new SeedPace(from, backup);
+      FolderTransfer.send(
+          backup.data(),
+          piece -> {
+            out.send(piece);
+            if (paced) {
+              pace.sent(piece.getBytes().size());
+            }
+          });
     } finally {
       context.backups().unpin(backup);
     }
@@ -107,12 +115,28 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     boolean wanted =
         forReplica(offer.getReaches().getShard())
             .survivors()
-            .offered(
-                Callers.require(Role.NODE).name(),
-                marker(offer.getReaches()),
-                Lineage.from(offer.getLineageList()));
+            .offered(Holding.from(Callers.require(Role.NODE).name(), offer));
     reply.onNext(OfferReply.newBuilder().setWanted(wanted).build());
     reply.onCompleted();
+  }
+
+  @Override
+  public void inquire(Position shard, StreamObserver<OfferRequest> reply) {
+    Primary copy = primaries.of(shard.getShard());
+    copy.context().peers().requireCopy(shard.getShard());
+    // It reads a file, and the upkeep thread may be busy for longer than the caller waits.
+    CompletableFuture.supplyAsync(() -> copy.current().holding().withBackups(copy.context()))
+        .thenApply(all -> Holding.furthest(all.stream()).orElseThrow())
+        .whenComplete(
+            (best, failure) -> {
+              if (failure == null) {
+                reply.onNext(best.toOffer(shard.getShard()));
+                reply.onCompleted();
+              } else {
+                reply.onError(
+                    Status.UNAVAILABLE.withDescription(failure.toString()).asRuntimeException());
+              }
+            });
   }
 
   @Override

@@ -8,15 +8,12 @@ import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
-import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.Position;
-import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,11 +36,14 @@ final class Reseed implements AutoCloseable {
 
   private record Request(String primary, Lineage lineage, long atNanos) {}
 
+  private record Fetch(String primary, ManagedChannel channel) {}
+
   private final CopyContext context;
   private final ThreadLoop loop = new ThreadLoop("seed");
   private final AtomicBoolean busy = new AtomicBoolean();
   private volatile @Nullable Request request;
-  private volatile @Nullable ManagedChannel channel;
+  private volatile @Nullable Fetch fetching;
+  private volatile @Nullable Request failed;
   private volatile boolean fetched;
   private volatile boolean closed;
 
@@ -53,14 +53,23 @@ final class Reseed implements AutoCloseable {
 
   /** Any thread may call. */
   void request(String primary, Lineage lineage) {
-    Request before = request;
-    request = new Request(primary, lineage, System.nanoTime());
-    ManagedChannel fetching = channel;
-    if (busy.compareAndSet(false, true)) {
-      loop.execute(() -> fetch(primary));
-    } else if (fetching != null && before != null && !before.primary().equals(primary)) {
-      // The node that was sending may be frozen.
-      fetching.shutdownNow();
+    Request now = new Request(primary, lineage, System.nanoTime());
+    request = now;
+    Request last = failed;
+    boolean tooSoon =
+        last != null
+            && last.primary().equals(primary)
+            && now.atNanos() - last.atNanos() < RETRY.toNanos();
+    if (!tooSoon && busy.compareAndSet(false, true)) {
+      loop.execute(() -> fetch(now));
+    }
+  }
+
+  /** Ends a fetch from any other node than this, since the one that sends may be frozen. */
+  void keepOnlyFrom(@Nullable String primary) {
+    Fetch now = fetching;
+    if (now != null && !now.primary().equals(primary)) {
+      now.channel().shutdownNow();
     }
   }
 
@@ -68,37 +77,25 @@ final class Reseed implements AutoCloseable {
     return busy.get();
   }
 
-  private void fetch(String primary) {
+  private void fetch(Request wanted) {
+    String primary = wanted.primary();
     LOG.info("Rebuilding shard {} from a backup of {}", context.identity().shard(), primary);
     try {
       NodeSpec node =
           context.peers().node(primary).orElseThrow(() -> new IOException("It has no address"));
-      fetchOver(Channels.peer(context.config(), node.rpc()));
+      fetching = new Fetch(primary, Channels.peer(context.config(), node.rpc()));
+      if (closed) {
+        keepOnlyFrom(null);
+      }
+      Position nothing = Position.newBuilder().setShard(context.identity().shard()).build();
+      FolderTransfer.fetch(fetching.channel(), nothing, context.data(), () -> {});
       fetched = true;
     } catch (IOException | StatusRuntimeException e) {
       LOG.warn("Cannot fetch a backup from {}: {}", primary, e.toString());
-      loop.schedule(RETRY, () -> busy.set(false));
-    }
-  }
-
-  private void fetchOver(ManagedChannel opened) throws IOException {
-    channel = opened;
-    try {
-      if (closed) {
-        opened.shutdownNow();
-      }
-      Path root = context.data().prepare();
-      Position nothing = Position.newBuilder().setShard(context.identity().shard()).build();
-      for (var pieces = ReplicationGrpc.newBlockingStub(opened).seed(nothing); pieces.hasNext(); ) {
-        FolderTransfer.receive(root, pieces.next());
-      }
-    } catch (IOException | StatusRuntimeException e) {
-      // No sweep or purge would reach the rows of half a backup.
-      context.data().tidy();
-      throw e;
+      failed = new Request(primary, wanted.lineage(), System.nanoTime());
+      busy.set(false);
     } finally {
-      channel = null;
-      opened.shutdownNow();
+      keepOnlyFrom(null);
     }
   }
 
@@ -126,17 +123,7 @@ final class Reseed implements AutoCloseable {
    * crash on the way leaves a copy with no log, which counts for nothing and seeds again.
    */
   static void swapIn(CopyContext context, Lineage primary, CopyLog old) throws IOException {
-    LogMarker own = context.data().marker();
-    if (!primary.includesRecordsOf(own)) {
-      try (JournaledEngine engine = context.openEngine()) {
-        Path aside = context.backups().takeAside(engine, own).folder();
-        LOG.warn("This copy held rows that its primary does not. They are kept in {}", aside);
-      }
-    }
-    Folders.retire(context.layout().writes());
-    context.backups().setAside(backup -> !primary.includesRecordsOf(backup.marker()));
-    // The new log does not reach back to the rest.
-    context.backups().drop(context.backups().restorable());
+    PrimaryFiles.giveUp(context, primary);
     context.data().swapIn();
     long end = context.data().marker().offset();
     Lineage lineage = primary.until(end);
@@ -152,10 +139,7 @@ final class Reseed implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    ManagedChannel fetching = channel;
-    if (fetching != null) {
-      fetching.shutdownNow();
-    }
+    keepOnlyFrom(null);
     loop.close();
   }
 }

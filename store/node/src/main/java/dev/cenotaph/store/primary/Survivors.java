@@ -1,8 +1,6 @@
 package dev.cenotaph.store.primary;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,18 +28,16 @@ final class Survivors {
   /** Longer than a replica's longest pause between calls. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-  record Offer(String node, LogMarker reaches, Lineage lineage) {}
-
   private record Request(String node, CompletableFuture<Donation> donation) {}
 
-  private final Map<String, Offer> offers = new ConcurrentHashMap<>();
+  private final Map<String, Holding> offers = new ConcurrentHashMap<>();
   private volatile @Nullable Request request;
 
   /** Returns whether a repair wants this replica's copy. */
-  boolean offered(String node, LogMarker reaches, Lineage lineage) {
-    offers.put(node, new Offer(node, reaches, lineage));
+  boolean offered(Holding offer) {
+    offers.put(offer.node(), offer);
     Request now = request;
-    return now != null && now.node().equals(node);
+    return now != null && now.node().equals(offer.node());
   }
 
   /** Returns whether a repair takes the donation. */
@@ -51,13 +47,13 @@ final class Survivors {
   }
 
   /** Waits a few seconds at most for these nodes, and gives every offer made meanwhile. */
-  List<Offer> gather(Collection<String> expected) {
+  List<Holding> gather(Collection<String> expected) {
     offers.clear();
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     do {
       Uninterruptibles.sleepUninterruptibly(LISTEN);
     } while (!offers.keySet().containsAll(expected) && System.nanoTime() - deadline < 0);
-    return offers.values().stream().sorted(Comparator.comparing(Offer::node)).toList();
+    return offers.values().stream().sorted(Comparator.comparing(Holding::node)).toList();
   }
 
   /** Blocks until the folder holds a replica's copy. */

@@ -27,6 +27,9 @@ import java.util.concurrent.CompletionException;
 record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel) {
   private static final Duration POLL = Duration.ofMillis(10);
 
+  /** A frozen copy must not keep the offer from the others for as long as a repair listens. */
+  private static final Duration OFFER_PATIENCE = Duration.ofSeconds(2);
+
   private interface Step {
     void run() throws StatusException, InterruptedException;
   }
@@ -49,7 +52,10 @@ record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel
                 ReplicationWire.position(context.identity().shard(), betterBackup.orElse(data)))
             .addAllLineage(lineage.toMessages())
             .build();
-    if (ReplicationGrpc.newBlockingStub(channel).offer(offer).getWanted()) {
+    if (ReplicationGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(OFFER_PATIENCE)
+        .offer(offer)
+        .getWanted()) {
       donate(betterBackup.isEmpty());
     }
   }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.replica;
 import static dev.cenotaph.store.data.ReplicationWire.failure;
 import static dev.cenotaph.store.data.ReplicationWire.position;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -12,7 +13,7 @@ import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.PrimaryLink;
-import dev.cenotaph.store.v1.BackupPiece;
+import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.LogPiece;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
@@ -24,16 +25,18 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * A replica's calls to its primary over gRPC. They go to the copy that the shard map names, and
- * break off when it names another. Moving a backup blocks the follower's thread.
+ * break off when it names another. While the shard has stopped, every copy gets the offers. Moving
+ * a backup blocks the follower's thread.
  */
 final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   private final CopyContext context;
@@ -43,9 +46,11 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   private final Runnable stopListening;
   private volatile ManagedChannel channel;
   private volatile boolean seeding;
+  private volatile Runnable onTurn = () -> {};
 
   // Guarded by this.
   private NodeSpec target;
+  private Map<NodeSpec, ManagedChannel> stoppedCopies = Map.of();
   private boolean closed;
 
   GrpcPrimaryLink(CopyContext context, StoreIncarnation store, Executor followerLoop) {
@@ -66,12 +71,29 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
         Optional.ofNullable(peers.primaryOf(primaryStore, context.identity().shard()))
             .flatMap(peers::node)
             .orElse(target);
-    if (!closed && !named.equals(target)) {
-      ManagedChannel former = channel;
-      target = named;
-      channel = Channels.peer(context.config(), named.rpc());
-      former.shutdownNow();
+    List<NodeSpec> stopped = peers.copiesIfStopped(primaryStore, context.identity().shard());
+    if (closed || (named.equals(target) && stopped.isEmpty() == stoppedCopies.isEmpty())) {
+      return;
     }
+    List<ManagedChannel> former = channels();
+    target = named;
+    channel = Channels.peer(context.config(), named.rpc());
+    stoppedCopies = Maps.toMap(stopped, copy -> Channels.peer(context.config(), copy.rpc()));
+    onTurn.run();
+    former.forEach(ManagedChannel::shutdownNow);
+  }
+
+  private synchronized List<ManagedChannel> channels() {
+    return Stream.concat(Stream.of(channel), stoppedCopies.values().stream()).toList();
+  }
+
+  private synchronized List<ManagedChannel> stoppedCopies() {
+    return List.copyOf(stoppedCopies.values());
+  }
+
+  /** The listener hears that the calls go elsewhere from now on. It must not block. */
+  void onTurn(Runnable listener) {
+    onTurn = listener;
   }
 
   /** Whether the shard has several copies, and one of them leads. */
@@ -87,6 +109,18 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   public Subscription follow(LogMarker from, Receiver receiver) {
     // A failed fetch may have been unable to remove what it had written.
     Io.run(context.data()::tidy);
+    if (!stoppedCopies().isEmpty()) {
+      receiver.onEnd(
+          new ReplicationException(
+              ReplicationException.Kind.LOG_LOST, "The shard that it follows has stopped"));
+      return new Subscription() {
+        @Override
+        public void request() {}
+
+        @Override
+        public void cancel() {}
+      };
+    }
     channel.resetConnectBackoff();
     // Pieces are parsed on the thread that uses them, which saves a hand-over.
     ClientCall<Position, LogPiece> call =
@@ -125,7 +159,8 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     channel.resetConnectBackoff();
     seeding = true;
     try {
-      blocking(() -> fetch(from, listener));
+      Position position = position(context.identity().shard(), from);
+      blocking(() -> FolderTransfer.fetch(channel, position, context.data(), listener::onProgress));
       listener.onFetched();
     } catch (IOException e) {
       listener.onFailure(e);
@@ -134,26 +169,20 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     }
   }
 
-  private void fetch(LogMarker from, SeedListener listener) throws IOException {
-    try {
-      Path root = context.data().prepare();
-      Iterator<BackupPiece> pieces =
-          ReplicationGrpc.newBlockingStub(channel).seed(position(context.identity().shard(), from));
-      while (pieces.hasNext()) {
-        BackupPiece piece = pieces.next();
-        listener.onProgress();
-        FolderTransfer.receive(root, piece);
-      }
-    } catch (IOException | StatusRuntimeException e) {
-      // No sweep or purge would reach the rows of half a backup.
-      context.data().tidy();
-      throw e;
-    }
-  }
-
   @Override
   public void offer() throws IOException {
-    blocking(new Donor(context, store, channel)::offer);
+    List<ManagedChannel> copies = stoppedCopies();
+    if (copies.isEmpty()) {
+      blocking(new Donor(context, store, channel)::offer);
+    }
+    for (ManagedChannel copy : copies) {
+      copy.resetConnectBackoff();
+      try {
+        blocking(new Donor(context, store, copy)::offer);
+      } catch (ReplicationException silent) {
+        // Some copies of a stopped shard are down, and the others must still hear the offer.
+      }
+    }
   }
 
   /** Leaving the context ends whichever of the work's calls is still open. */
@@ -176,6 +205,6 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   public synchronized void close() {
     closed = true;
     stopListening.run();
-    channel.shutdownNow();
+    channels().forEach(ManagedChannel::shutdownNow);
   }
 }

@@ -25,6 +25,7 @@ final class ReplicaIncarnation implements Closeable {
     store = new StoreIncarnation(context, new ReceivedFiles(files, context.data()));
     link = new GrpcPrimaryLink(context, store, loop);
     follower = new Follower(loop, link, store, files, context.data()::keep);
+    link.onTurn(follower::primaryChanged);
     follower.start();
   }
 

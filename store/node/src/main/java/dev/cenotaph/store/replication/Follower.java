@@ -42,9 +42,13 @@ public final class Follower {
   private volatile boolean stopped;
   private volatile boolean seeded;
   private volatile boolean givenUp;
+  private volatile boolean primaryChanged;
   private volatile @Nullable String obstacle;
   private volatile long heardNanos;
   private volatile @Nullable String trouble = "It has not reached its primary yet";
+
+  /** Stands for the pause before the next connection, if one is under way. On the loop. */
+  private @Nullable Object pausing;
 
   /**
    * @param loop writes large values and waits for checkpoints, so it must be this follower's own
@@ -97,6 +101,17 @@ public final class Follower {
     givenUp = true;
   }
 
+  /** Cuts short the pause after a failure, which was the former primary's. */
+  public void primaryChanged() {
+    primaryChanged = true;
+    later(
+        () -> {
+          if (pausing != null) {
+            retryAfter(RETRY);
+          }
+        });
+  }
+
   /** Whether a backup has been fetched, and waits to be swapped in. */
   public boolean seeded() {
     return seeded;
@@ -117,10 +132,20 @@ public final class Follower {
   }
 
   private void retryAfter(Duration pause) {
-    loop.schedule(pause, () -> later(this::connect));
+    Object mine = new Object();
+    pausing = mine;
+    Runnable resume =
+        () -> {
+          if (mine.equals(pausing)) {
+            connect();
+          }
+        };
+    loop.schedule(primaryChanged ? RETRY : pause, () -> later(resume));
   }
 
   private void connect() {
+    pausing = null;
+    primaryChanged = false;
     if (givenUp) {
       link.seed(LogMarker.NONE, new Seeding());
       return;

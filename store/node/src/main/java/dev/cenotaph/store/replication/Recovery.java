@@ -82,18 +82,26 @@ public final class Recovery {
    */
   public static long reachOfLogAndBackup(LogFolder folder, LogMarker base, LogMarker data)
       throws IOException {
-    long reach = 0;
     try (WriteLog log = new WriteLog(folder)) {
-      if (log.fit(base) == Fit.FOLLOWS
-          && (base.offset() > data.offset() || log.fit(data) == Fit.DIVERGED)) {
-        try (LogReader reader = log.readAfter(base.offset())) {
-          for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
-            for (Frame frame : frames) {
-              RecordCodec.decode(frame, log.valueFiles(), new ArrayList<>());
-            }
-            reach = frames.get(frames.size() - 1).last();
-          }
+      boolean further =
+          log.fit(base) == Fit.FOLLOWS
+              && (base.offset() > data.offset() || log.fit(data) == Fit.DIVERGED);
+      return further ? readableEnd(log, base.offset()) : 0;
+    } catch (LogDamagedException e) {
+      LOG.info("The log cannot be read: {}", e.getMessage());
+      return 0;
+    }
+  }
+
+  /** The last offset up to which the records after this one are sound, or 0 if none is. */
+  public static long readableEnd(WriteLog log, long after) throws IOException {
+    long reach = 0;
+    try (LogReader reader = log.readAfter(after)) {
+      for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
+        for (Frame frame : frames) {
+          RecordCodec.decode(frame, log.valueFiles(), new ArrayList<>());
         }
+        reach = frames.get(frames.size() - 1).last();
       }
     } catch (LogDamagedException e) {
       LOG.info("The log cannot be read beyond offset {}: {}", reach, e.getMessage());

@@ -79,6 +79,11 @@ final class ApiFixture implements NodeCopies, AutoCloseable {
   }
 
   @Override
+  public String name() {
+    return "s-0";
+  }
+
+  @Override
   public boolean replicated() {
     return spec.copies() > 1;
   }

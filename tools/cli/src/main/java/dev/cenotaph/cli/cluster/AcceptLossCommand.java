@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "accept-loss",
     description = {
-      "Repair a primary whose log is gone, from the replica, backup or data folder that goes furthest.",
+      "Repair a primary whose log is gone, or a shard of three copies that has stopped, from the replica, backup or data folder that goes furthest.",
       "Writes that no surviving copy holds are lost for good. Erased subjects stay erased. The node and its replicas must be running.",
       "On a replica that holds rows which its primary lacks: back those up, and follow the primary again."
     },
@@ -61,40 +61,47 @@ public final class AcceptLossCommand extends NodeCommand {
               : "Replace its rows with its primary's?");
     }
     JsonNode answer = api.acceptLoss(node, shard, new RepairOptions(from, without));
+    boolean replicated = answer.has("copies");
     if (answer.has("repair")) {
       JsonNode repair = answer.get("repair");
-      print(Map.of("node", node, "repair", repair), String.join("\n", describe(repair)));
+      print(
+          Map.of("node", node, "repair", repair), String.join("\n", describe(repair, replicated)));
       return;
     }
     List<String> lines = new ArrayList<>();
     for (JsonNode copy : answer.path("repairs")) {
       lines.add("Shard " + copy.path("shard").asInt() + ":");
       (copy.hasNonNull("repair")
-              ? describe(copy.get("repair"))
+              ? describe(copy.get("repair"), replicated)
               : List.of("Unchanged. " + copy.path("refused").asText()))
           .forEach(line -> lines.add("  " + line));
     }
     print(Map.of("node", node, "repairs", answer.path("repairs")), String.join("\n", lines));
   }
 
-  private List<String> describe(JsonNode repair) throws IOException {
+  private List<String> describe(JsonNode repair, boolean replicated) throws IOException {
     RepairReport report = Json.MAPPER.treeToValue(repair, RepairReport.class);
     List<String> lines = new ArrayList<>();
     RepairReport.Copy kept = report.kept();
     if (kept == null) {
       lines.add(node + " is taking its primary's rows, and will then follow it again.");
     } else {
-      lines.add(node + " has accepted the loss of its log.");
+      lines.add(
+          node + " has accepted the loss" + (replicated ? ", and takes over." : " of its log."));
       lines.add(
           kept.offset() == 0
               ? "No copy held a write, so it starts empty."
               : "Kept " + describe(kept));
       report.others().forEach(other -> lines.add("Also found " + describe(other)));
-      lines.add(
-          report.recordedOffset() > kept.offset()
-              ? "The log had reached offset %d at least. The writes after offset %d are lost."
-                  .formatted(report.recordedOffset(), kept.offset())
-              : "No write that the authority knew of is lost. The log's last moments may be.");
+      if (replicated) {
+        lines.add("Any writes that were confirmed after those are lost.");
+      } else {
+        lines.add(
+            report.recordedOffset() > kept.offset()
+                ? "The log had reached offset %d at least. The writes after offset %d are lost."
+                    .formatted(report.recordedOffset(), kept.offset())
+                : "No write that the authority knew of is lost. The log's last moments may be.");
+      }
     }
     for (String absent : report.absent()) {
       lines.add(absent + " did not answer. If it returns with more, it keeps its rows.");

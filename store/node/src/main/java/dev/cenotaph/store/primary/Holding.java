@@ -1,0 +1,67 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.RepairReport;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.ReplicationWire;
+import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.v1.OfferRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How much of a shard survives in one place: a node's data with its log, or one of its backups. */
+record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage lineage) {
+  static Holding from(String node, OfferRequest offer) {
+    return new Holding(
+        node,
+        null,
+        ReplicationWire.marker(offer.getReaches()),
+        Lineage.from(offer.getLineageList()));
+  }
+
+  /** Among those that go equally far it takes the first. */
+  static Optional<Holding> furthest(Stream<Holding> holdings) {
+    return holdings.reduce((best, next) -> next.goesFurtherThan(best) ? next : best);
+  }
+
+  OfferRequest toOffer(int shard) {
+    return OfferRequest.newBuilder()
+        .setReaches(ReplicationWire.position(shard, reaches))
+        .addAllLineage(lineage.toMessages())
+        .build();
+  }
+
+  /** This one, which is a copy's own data, and then that copy's backups. */
+  List<Holding> withBackups(CopyContext context) {
+    List<Holding> all = new ArrayList<>(List.of(this));
+    for (Backup each : context.backups().all()) {
+      all.add(new Holding(node, each, each.marker(), lineage));
+    }
+    return all;
+  }
+
+  /** An earlier primary's log can be longer by writes that were never confirmed. */
+  boolean goesFurtherThan(Holding other) {
+    long epoch = epoch();
+    long otherEpoch = other.epoch();
+    boolean byOffset = epoch == 0 || otherEpoch == 0 || epoch == otherEpoch;
+    return byOffset ? reaches.offset() > other.reaches.offset() : epoch > otherEpoch;
+  }
+
+  /** The authority's number for the epoch that wrote the last record, or 0 if none is known. */
+  private long epoch() {
+    if (reaches.offset() == 0 || !lineage.includes(reaches)) {
+      return 0;
+    }
+    return lineage.until(reaches.offset()).newest().number();
+  }
+
+  RepairReport.Copy describe() {
+    String folder = backup == null ? null : backup.folder().toString();
+    return new RepairReport.Copy(node, folder, reaches.offset());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.cenotaph.store.primary;
+
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/** Asks a shard's other copies what they hold. Each question blocks. */
+record OtherCopies(CopyContext context) {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  List<String> names() {
+    return context.peers().copiesOf(context.identity().shard()).stream()
+        .filter(node -> !node.equals(context.identity().node()))
+        .toList();
+  }
+
+  /** The furthest of a copy's log, data and backups, unless it does not answer. */
+  Optional<Holding> ask(String node) {
+    return context.peers().node(node).flatMap(this::ask);
+  }
+
+  private Optional<Holding> ask(NodeSpec node) {
+    ManagedChannel channel = Channels.peer(context.config(), node.rpc());
+    Position shard = Position.newBuilder().setShard(context.identity().shard()).build();
+    try {
+      var stub = ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE);
+      return Optional.of(Holding.from(node.name(), stub.inquire(shard)));
+    } catch (StatusRuntimeException e) {
+      LoggerFactory.getLogger(OtherCopies.class)
+          .warn("{} does not say what it holds: {}", node.name(), e.getMessage());
+      return Optional.empty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+}

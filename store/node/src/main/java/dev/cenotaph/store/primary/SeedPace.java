@@ -1,0 +1,62 @@
+package dev.cenotaph.store.primary;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.store.data.Backup;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Slows the backup that rebuilds a copy, so that both machines' disks and links have room for
+ * writes. It is for the one thread that sends.
+ */
+final class SeedPace {
+  private static final int STEP_BYTES = 2 << 20;
+
+  /** That makes 40 MiB/s at most. */
+  private static final Duration REST = Duration.ofMillis(50);
+
+  /** So that a store of many small files is paced too. */
+  private static final int PIECE_OVERHEAD_BYTES = 4096;
+
+  private final Primary primary;
+  private final Backup backup;
+  private CompletableFuture<Void> confirmed;
+  private long bytes;
+
+  SeedPace(Primary primary, Backup backup) {
+    this.primary = primary;
+    this.backup = backup;
+    confirmed = primary.confirmPrimary();
+  }
+
+  void sent(int pieceBytes) {
+    bytes += pieceBytes + PIECE_OVERHEAD_BYTES;
+    if (bytes >= STEP_BYTES) {
+      bytes = 0;
+      if (servesWithoutTheCopy() && !logOutrunsIt()) {
+        Uninterruptibles.sleepUninterruptibly(REST);
+      }
+    }
+  }
+
+  /** Only a follower that is in sync can confirm the primary. */
+  private boolean servesWithoutTheCopy() {
+    if (!confirmed.isDone()) {
+      return false;
+    }
+    boolean serves = !confirmed.isCompletedExceptionally();
+    confirmed = primary.confirmPrimary();
+    return serves;
+  }
+
+  /** Later backups would let the log be trimmed past this one before the copy had caught up. */
+  private boolean logOutrunsIt() {
+    return !primary
+        .context()
+        .backups()
+        .newest()
+        .map(Backup::folder)
+        .equals(Optional.of(backup.folder()));
+  }
+}

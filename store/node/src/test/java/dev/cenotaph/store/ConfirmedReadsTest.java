@@ -1,0 +1,33 @@
+package dev.cenotaph.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A primary answers a read or a take only once a follower has confirmed that it still leads. */
+class ConfirmedReadsTest {
+  @Test
+  void aPrimaryThatNoFollowerConfirmsHandsOutNothing(@TempDir Path dir) throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.QUEUE, TestNode.NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      primary.put("ann", 0, 1);
+      for (TestNode follower : shard.followers()) {
+        follower.close();
+      }
+
+      // It leads on for over a second, in which these must wait and not answer.
+      var read = primary.store().read((rows, filter) -> rows.list("ann", "", 1, filter));
+      var take = primary.store().take(1, Duration.ofHours(1), Duration.ZERO, () -> true);
+
+      assertThat(primary.count("ann")).isOne();
+      assertThatThrownBy(read::get).hasMessageContaining("It knows of none");
+      assertThatThrownBy(take::get).hasMessageContaining("It knows of none");
+      assertThat(primary.store().primary()).isNull();
+    }
+  }
+}

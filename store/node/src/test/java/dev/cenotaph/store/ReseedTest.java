@@ -1,0 +1,161 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.ACCEPTED;
+import static dev.cenotaph.store.TestNode.EAGER_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.text;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.JobQueue;
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.Sender;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A copy that its primary's log no longer reaches is rebuilt from a backup, and later leads. */
+class ReseedTest {
+  private static final Sender SENDER = Sender.newBuilder().setId(7).setStartedAtMs(1).build();
+
+  @TempDir Path dir;
+
+  private ThreeCopies shard;
+  private int written;
+
+  @AfterEach
+  void stop() throws Exception {
+    shard.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = StoreKind.class,
+      names = {"KEY_VALUE", "APPEND_LOG", "BLOB", "SEARCH", "QUEUE"})
+  void aLongAbsentCopyIsRebuiltUnderWritesAndLeads(StoreKind kind) throws Exception {
+    shard = new ThreeCopies(dir, kind, EAGER_TRIMMING);
+    TestNode absent = shard.followers().get(0);
+    shard.primary().put("gone", 0, 5);
+    absent.awaitCaughtUpWith(shard.primary());
+    absent.close();
+    shard.erased.add("gone");
+    shard.primary().sweep();
+    shard.primary().write(new Write(1, "cy", 1, "once", text("first"), SENDER, null));
+    if (kind == StoreKind.QUEUE) {
+      until(
+          () ->
+              shard
+                  .primary()
+                  .store()
+                  .take(1, Duration.ZERO, Duration.ZERO, () -> true)
+                  .get()
+                  .isEmpty());
+    }
+    writeUntilTrimmed();
+    List<StoredRow> taken = kind == StoreKind.QUEUE ? take(shard.primary()) : List.of();
+
+    shard.start(absent);
+    until(
+        () -> {
+          write(1);
+          return absent.store().status().notServing() == null;
+        });
+    shard.handTo(absent);
+
+    assertThat(absent.keysOf("ann")).isEqualTo(keys(0, written));
+    assertThat(absent.count("gone")).isZero();
+    assertThat(absent.backups().all()).isEqualTo(absent.backups().restorable());
+    Sender again = SENDER.toBuilder().setResent(true).build();
+    assertThat(absent.write(new Write(1, "cy", 1, "twice", text("again"), again, null)))
+        .isEqualTo(ACCEPTED);
+    assertThat(absent.keysOf("cy")).containsExactly("once");
+    if (kind == StoreKind.QUEUE) {
+      var dead =
+          absent.store().read((rows, filter) -> ((JobQueue) rows).deadLetters("", 9, filter));
+      assertThat(dead.get().rows()).extracting(StoredRow::key).containsExactly("once");
+    }
+    for (StoredRow job : taken) {
+      assertThat(absent.store().ack(List.of(job.offset())).get()).isEmpty();
+    }
+    assertThat(absent.count("ann")).isEqualTo(written - taken.size());
+  }
+
+  @Test
+  void aLargeBlobArrivesThoughThePrimaryGoesAndTheCopyCrashesMeanwhile() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.BLOB, EAGER_TRIMMING);
+    TestNode first = shard.primary();
+    TestNode empty = shard.followers().get(0);
+    TestNode second = shard.followers().get(1);
+    empty.loseDisk();
+    byte[] blob = new byte[40 << 20];
+    new Random(1).nextBytes(blob);
+    try (Upload upload = first.store().upload("bob", 1)) {
+      upload.append(ByteString.copyFrom(blob));
+      assertThat(first.write("bob", "scan", upload.finish())).isEqualTo(ACCEPTED);
+    }
+    writeUntilTrimmed();
+    second.awaitCaughtUpWith(first);
+    second.store().backup().get();
+    second.store().backup().get();
+    until(() -> second.store().status().logStartOffset() > 0);
+    Path incoming = empty.layout().data().resolve("incoming");
+
+    shard.start(empty);
+    until(() -> Files.exists(incoming));
+    empty.close();
+    assertThat(incoming).doesNotExist();
+    // What a crash would have left.
+    Files.writeString(Files.createDirectory(incoming).resolve("half"), "of a backup");
+    shard.start(empty);
+    until(() -> Files.exists(incoming) && !Files.exists(incoming.resolve("half")));
+    assertThat(empty.custody().purger().purged().isEmpty()).isTrue();
+    first.close();
+    shard.awaitInSync(2);
+    shard.start(first);
+    shard.handTo(empty);
+
+    assertThat(empty.keysOf("ann")).isEqualTo(keys(0, written));
+    Value stored =
+        empty
+            .store()
+            .read((rows, filter) -> rows.get("bob", "scan", filter))
+            .get()
+            .orElseThrow()
+            .value();
+    try (InputStream bytes = stored.open()) {
+      assertThat(bytes.readAllBytes()).isEqualTo(blob);
+    }
+  }
+
+  private void writeUntilTrimmed() throws Exception {
+    TestNode primary = shard.primary();
+    long missed = primary.store().status().durableOffset() + 1;
+    write(40);
+    primary.store().backup().get();
+    primary.store().backup().get();
+    until(() -> primary.store().status().logStartOffset() > missed);
+  }
+
+  private void write(int rows) throws Exception {
+    shard.primary().put("ann", written, written + rows);
+    written += rows;
+  }
+
+  private static List<StoredRow> take(TestNode primary) throws Exception {
+    List<StoredRow> jobs =
+        primary.store().take(3, Duration.ofHours(1), Duration.ZERO, () -> true).get();
+    assertThat(jobs).hasSize(3);
+    return jobs;
+  }
+}

@@ -1,0 +1,208 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.text;
+import static dev.cenotaph.store.TestNode.until;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Engines;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.DiskId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a shard keeps when more than one of its copies is lost, written off or forgotten. */
+class StoppedShardTest {
+  @TempDir Path dir;
+
+  private ThreeCopies shard;
+  private TestNode first;
+  private TestNode second;
+  private TestNode third;
+
+  @BeforeEach
+  void start() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    first = shard.primary();
+    second = shard.followers().get(0);
+    third = shard.followers().get(1);
+    first.put("ann", 0, 5);
+    third.awaitCaughtUpWith(first);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    shard.close();
+  }
+
+  @Test
+  void aSurvivorKeepsItsWholeLogAndOneThatReturnsWithMoreSetsThatAside() throws Exception {
+    assertThatThrownBy(() -> acceptLoss(second)).hasMessageContaining("has not stopped");
+    stopWithLogUnapplied(third, 5, 10);
+    stopWithLogUnapplied(second, 10, 15);
+    first.loseDisk();
+    shard.start(third, first);
+    assertThat(shard.awaitStopped()).contains(first.name(), second.name());
+
+    assertThatThrownBy(() -> acceptLoss(first)).hasMessageContaining(third.name() + " holds more");
+    RepairReport report = acceptLoss(third);
+
+    assertThat(report.kept().offset()).isEqualTo(10);
+    assertThat(report.absent()).containsExactly(second.name());
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 10));
+    shard.primary().put("ann", 20, 21);
+    shard.start(second);
+    shard.awaitInSync(3);
+    until(() -> second.count("ann") == 11);
+    assertThat(keysSetAside(second)).isEqualTo(keys(0, 15));
+  }
+
+  @Test
+  void aBackupIsAllThatSurvives() throws Exception {
+    third.store().backup().get();
+    shard.close();
+    first.loseDisk();
+    second.loseDisk();
+    TestNode.delete(third.layout().data());
+    TestNode.delete(third.layout().log());
+    shard.start(first, second, third);
+    shard.awaitStopped();
+
+    assertThatThrownBy(() -> acceptLoss(first)).hasMessageContaining(third.name() + " holds more");
+    assertThat(acceptLoss(third).kept().backup()).isNotNull();
+
+    shard.awaitInSync(3);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aWrittenOffDiskServesNothingAndIsWipedOnlyOnceOthersHoldItsWrites() throws Exception {
+    third.loseDisk();
+    first.put("ann", 5, 10);
+    first.store().backup().get();
+    long disk = DiskId.of(first.layout()).id();
+    second.loseDisk();
+    writeOff(first, true);
+    var afterWipe = new CompletableFuture<List<Path>>();
+    assertThat(filesWithRows(first)).isNotEmpty();
+    first.onOpen =
+        () -> {
+          afterWipe.complete(Io.call(() -> filesWithRows(first)));
+          writeOff(first, false);
+        };
+    assertThatThrownBy(() -> first.count("ann")).hasMessageContaining("written off");
+    assertThat(first.write("ann", "late", text("")).name()).isEqualTo("NOT_PRIMARY");
+
+    shard.start(second, third);
+
+    until(() -> DiskId.of(first.layout()).wipedId() == disk);
+    assertThat(afterWipe.get()).isEmpty();
+    shard.awaitInSync(3);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 10));
+  }
+
+  @Test
+  void aWrittenOffDiskKeepsWhatWasGivenUpAndIsThenNotCalledWiped() throws Exception {
+    third.close();
+    stopWithLogUnapplied(second, 5, 10);
+    first.loseDisk();
+    writeOff(second, true);
+    shard.start(third, first);
+    shard.awaitStopped();
+    acceptLoss(third);
+    shard.awaitInSync(2);
+    long disk = DiskId.of(second.layout()).id();
+
+    shard.start(second);
+    second.onOpen = () -> writeOff(second, false);
+
+    shard.awaitInSync(3);
+    assertThat(DiskId.of(second.layout()).id()).isNotEqualTo(disk);
+    assertThat(DiskId.of(second.layout()).wipedId()).isZero();
+    assertThat(keysSetAside(second)).isEqualTo(keys(0, 10));
+  }
+
+  @Test
+  void aCopyDoesNotServeAloneForAnAuthorityThatHasForgottenTheOthers() throws Exception {
+    third.close();
+    first.put("ann", 5, 10);
+    shard.close();
+    shard.authority.edit(
+        state -> {
+          state.clearEpoch().clearClaimant().clearInSync().clearCopies().setPrimary(third.name());
+          state.addInSync(CopyProcess.newBuilder().setNode(third.name()));
+          state.addCopies(CopyPlace.newBuilder().setNode(third.name()));
+        });
+
+    shard.start(third);
+
+    assertThat(third.store().status().notServing()).contains("it is one of three");
+    assertThat(third.write("ann", "late", text("")).name()).isEqualTo("NOT_PRIMARY");
+    assertThatThrownBy(() -> third.keysOf("ann")).hasMessageContaining("it is one of three");
+    // Raising the store again would have it lead, with the others' writes missing.
+    shard.authority.edit(
+        state ->
+            List.of(first, second).forEach(node -> state.addCopiesBuilder().setNode(node.name())));
+    assertThat(third.store().status().notServing()).contains("it is one of three");
+  }
+
+  /** Leaves a follower as a crash can, with rows in its log that its data does not have. */
+  private void stopWithLogUnapplied(TestNode follower, int from, int to) throws Exception {
+    follower.close();
+    Path older = dir.resolve("older-" + from);
+    TestNode.copy(follower.layout().data(), older);
+    shard.start(follower);
+    follower.awaitServing();
+    shard.awaitInSync(follower.equals(third) ? 3 : 2);
+    shard.primary().put("ann", from, to);
+    follower.awaitCaughtUpWith(shard.primary());
+    follower.close();
+    TestNode.copy(older, follower.layout().data());
+  }
+
+  private static List<Path> filesWithRows(TestNode node) throws IOException {
+    return FileTrees.walk(node.home()).stream()
+        .filter(Files::isRegularFile)
+        .filter(
+            file ->
+                Io.call(() -> Files.readString(file, ISO_8859_1)).contains("00003".repeat(2))
+                    || file.toString().endsWith(".sst"))
+        .toList();
+  }
+
+  private void writeOff(TestNode node, boolean off) {
+    shard.authority.edit(
+        state -> state.getCopiesBuilder(shard.nodes.indexOf(node)).setWrittenOff(off));
+  }
+
+  private static RepairReport acceptLoss(TestNode node) throws Exception {
+    return node.store().acceptLoss(RepairOptions.NONE).get();
+  }
+
+  private List<String> keysSetAside(TestNode node) throws Exception {
+    node.close();
+    Backup aside = node.backups().all().get(0);
+    assertThat(node.backups().restorable()).doesNotContain(aside);
+    try (var engine = JournaledEngine.open(aside.data(), Engines.of(StoreKind.KEY_VALUE))) {
+      return engine.rows().list("ann", "", 100, subject -> 0).rows().stream()
+          .map(row -> row.key())
+          .toList();
+    }
+  }
+}
