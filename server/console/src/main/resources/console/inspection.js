@@ -4,7 +4,8 @@ import { card, code, column, notice, numeric, table } from "./widgets.js";
 
 export const faultName = ({ kind, name }) => `${kind.replaceAll("_", " ")} ${name}`;
 
-const stopsErasures = ({ kind }) => !["unnameable_owner", "undated_rows", "not_following"].includes(kind);
+const stopsErasures = ({ kind }) =>
+  !["unnameable_owner", "undated_rows", "not_following"].includes(kind);
 
 function effect(fault) {
   if (!stopsErasures(fault)) return "Not held up";
