@@ -73,3 +73,23 @@ before the replacement started.
 
 It has no liveness, no trimmed logs or seeding from a backup, no erasures, and no resent writes. A copy that drops its log in order to seed
 must count as a new disk, or rule 3 would trust it.
+
+## Bringing it in line with the code
+
+The rules and figures above are those of the first design. The built protocol differs in three ways, and the model now follows it.
+
+- **No log is fetched.** A candidate wins only if its own log is as good as those that it counts. `WORSE_LOG_WINS` replaces
+  `FETCH_UNCHECKED`.
+- **A read waits for the echo of a follower** that counts and is not sealed. `READ_WITHOUT_ECHO` replaces `READ_WITHOUT_BARRIER`.
+- **A set of one can grow** (`RAISED`). The primary must stop committing alone when it proposes that, as `ALONE_WHILE_GROWING` shows.
+
+| Epochs | Restarts | Changes of the set | Begins with | States | Result |
+|--:|--:|--:|---|--:|---|
+| 2 | 2 | 1 | Three | 4,724,279 | Sound |
+| 3 | 1 | 0 | Three | 5,284,038 | Sound |
+| 2 | 0 | 2 | Three | 28,896 | Sound |
+| 2 | 1 | 1 | One | 468,036 | Sound |
+
+The model missed the bugs that the [simulation](copies-in-the-simulation.md) found in a raise, because a restarted copy does not serve
+alone in it. It also lacks a winner's second win, and a rebuilt log that keeps its id. While a set is proposed it counts only the members
+of both, whereas the code takes one follower of each.
