@@ -71,6 +71,7 @@ describes the product as it is.
 - [Replicating a shard's log](replicating-the-log.md)
 - [The shard map in the authority](shard-map.md)
 - [Storing a resent write once](writes-stored-once.md)
+- [Rebuilding a copy, and going on after a loss](rebuilding-and-loss.md)
 
 ## External stores
 
