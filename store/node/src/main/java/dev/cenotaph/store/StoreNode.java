@@ -17,10 +17,10 @@ import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
-import dev.cenotaph.store.primary.Primaries;
-import dev.cenotaph.store.primary.Primary;
 import dev.cenotaph.store.replica.Replica;
 import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.writable.WritableCopies;
+import dev.cenotaph.store.writable.WritableCopy;
 import io.grpc.BindableService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -43,7 +43,7 @@ public final class StoreNode implements NodeCopies, Closeable {
   private final Fencing.Starter fencing;
   private final LongConsumer logSyncNanos;
   private final Peers peers;
-  private final Primaries primaries = new Primaries();
+  private final WritableCopies primaries = new WritableCopies();
   private final AtomicReferenceArray<@Nullable ShardCopy> byShard;
   private final ThreadLoop opener = new ThreadLoop("open-copies");
   private volatile List<Store> copies = List.of();
@@ -125,8 +125,8 @@ public final class StoreNode implements NodeCopies, Closeable {
             upkeep,
             logSyncNanos);
     context.data().tidy();
-    NodeRole role = spec.primary() == null ? new Primary(context) : new Replica(context);
-    if (role instanceof Primary primary) {
+    NodeRole role = spec.primary() == null ? new WritableCopy(context) : new Replica(context);
+    if (role instanceof WritableCopy primary) {
       primaries.add(shard, primary);
     }
     return new ShardCopy(context, role, upkeep);

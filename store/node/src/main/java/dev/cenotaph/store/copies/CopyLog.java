@@ -212,16 +212,16 @@ public final class CopyLog implements FeedSource, AutoCloseable {
       PrimaryLog alone = sole;
       return alone == null || log() == null ? null : alone.writer();
     }
-    Reign reign = now.serving();
-    return reign == null ? null : reign.writer();
+    LeaderTerm term = now.serving();
+    return term == null ? null : term.writer();
   }
 
   /** See {@link ReadRounds}. It fails with {@link NotPrimaryException}. */
   public CompletableFuture<Void> confirmPrimary() {
     CopyRole now = role;
-    Reign reign = now == null ? null : now.serving();
-    if (reign != null) {
-      return reign.confirm();
+    LeaderTerm term = now == null ? null : now.serving();
+    if (term != null) {
+      return term.confirm();
     }
     return now == null && sole != null
         ? knownAlone.copy()

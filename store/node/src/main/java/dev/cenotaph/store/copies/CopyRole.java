@@ -52,7 +52,7 @@ final class CopyRole implements Election.Owner {
 
   private volatile ShardState state;
   private volatile long epoch;
-  private volatile @Nullable Reign reign;
+  private volatile @Nullable LeaderTerm term;
   private volatile boolean stopped;
   private boolean leaving;
   private long handedOverIn = -1;
@@ -83,15 +83,15 @@ final class CopyRole implements Election.Owner {
     return state.getInSync(0).getNode().equals(self) ? Duration.ZERO : PrimaryWatch.SILENCE;
   }
 
-  /** The reign in which this copy takes requests, or null. Any thread may call. */
-  @Nullable Reign serving() {
-    Reign now = reign;
+  /** The term in which this copy takes requests, or null. Any thread may call. */
+  @Nullable LeaderTerm serving() {
+    LeaderTerm now = term;
     return now != null && now.isServing() ? now : null;
   }
 
   /** The node that leads, as far as this copy can tell. Any thread may call. */
   @Nullable String primary() {
-    return reign != null ? peers.self().getNode() : watch.primary();
+    return term != null ? peers.self().getNode() : watch.primary();
   }
 
   /** Why no copy can take over, or null. Any thread may call. */
@@ -146,12 +146,12 @@ final class CopyRole implements Election.Owner {
     }
     state = newer;
     raise(newer.getEpoch());
-    if (reign != null) {
-      reign.heard();
+    if (term != null) {
+      term.heard();
     }
   }
 
-  /** The reign ends first, so that whoever sees the new epoch finds the log free. */
+  /** The term ends first, so that whoever sees the new epoch finds the log free. */
   private void raise(long later) {
     if (later > epoch) {
       resign();
@@ -163,14 +163,14 @@ final class CopyRole implements Election.Owner {
   @Override
   public void won(long claimed) {
     if (keeper != null && !keeper.isDamaged() && !stopped) {
-      reign = new Reign(claimed, keeper, this, this::resign);
+      term = new LeaderTerm(claimed, keeper, this, this::resign);
     }
   }
 
   private void resign() {
-    Reign ended = reign;
+    LeaderTerm ended = term;
     if (ended != null) {
-      reign = null;
+      term = null;
       ended.end();
       watch.awaitAnother(Duration.ZERO);
     }
@@ -185,8 +185,8 @@ final class CopyRole implements Election.Owner {
     tickedAtNanos = loop.nanos();
     long stalledNanos = lateNanos > TICK.toNanos() ? lateNanos : 0;
     watch.excuse(stalledNanos);
-    if (reign != null) {
-      reign.tick(stalledNanos);
+    if (term != null) {
+      term.tick(stalledNanos);
     }
     election.tick();
     seekPrimary();
@@ -206,7 +206,7 @@ final class CopyRole implements Election.Owner {
   }
 
   private void seekPrimary() {
-    if (leaving || isDamaged() || reign != null) {
+    if (leaving || isDamaged() || term != null) {
       return;
     }
     if (handedOverIn == epoch && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
@@ -224,7 +224,7 @@ final class CopyRole implements Election.Owner {
         keeper != null
             && keeper.isReady()
             && !Messenger.isWrittenOff(state, peers.self().getNode());
-    if (!leaving && reign == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {
+    if (!leaving && term == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {
       election.consider();
     }
   }
@@ -249,7 +249,7 @@ final class CopyRole implements Election.Owner {
     switch (message.getKindCase()) {
       case GREETING, DELIVERY, HEARTBEAT -> fromPrimary(message);
       case PROGRESS, ECHO, LOST_STREAM -> {
-        Reign now = reign;
+        LeaderTerm now = term;
         if (now != null) {
           now.receive(message);
         }
@@ -330,8 +330,8 @@ final class CopyRole implements Election.Owner {
   }
 
   void disconnected(String node) {
-    if (reign != null) {
-      reign.disconnected(node);
+    if (term != null) {
+      term.disconnected(node);
     } else if (!stopped && node.equals(watch.primary())) {
       watch.gone(node);
       seekPrimary();
@@ -341,7 +341,7 @@ final class CopyRole implements Election.Owner {
   /** Completes once another copy has taken over, or none does so soon. It claims nothing again. */
   CompletableFuture<Void> leave() {
     leaving = true;
-    return reign == null ? CompletableFuture.completedFuture(null) : reign.stepDown();
+    return term == null ? CompletableFuture.completedFuture(null) : term.stepDown();
   }
 
   void stop() {

@@ -17,7 +17,7 @@ import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.data.Layout;
-import dev.cenotaph.store.primary.LogThreads;
+import dev.cenotaph.store.writable.LogThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

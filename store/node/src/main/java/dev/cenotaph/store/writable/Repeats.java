@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import com.google.common.base.Suppliers;
 import dev.cenotaph.engines.repeats.IdempotencyKey;

@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import static dev.cenotaph.store.data.ReplicationWire.marker;
 
@@ -38,29 +38,29 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   private static final int MAX_CALLS = 64;
 
   private final Semaphore calls = new Semaphore(MAX_CALLS);
-  private final Primaries primaries;
+  private final WritableCopies primaries;
 
-  ReplicationService(Primaries primaries) {
+  ReplicationService(WritableCopies primaries) {
     this.primaries = primaries;
   }
 
   @Override
   public void follow(Position from, StreamObserver<LogPiece> stream) {
-    PrimaryIncarnation primary = admit(forReplica(from.getShard()), false);
+    CopyIncarnation primary = admit(forReplica(from.getShard()), false);
     GrpcFeed.start(
         primary.log(), marker(from), (ServerCallStreamObserver<LogPiece>) stream, calls::release);
   }
 
   @Override
   public void seed(Position from, StreamObserver<BackupPiece> stream) {
-    Primary copy = primaries.of(from.getShard());
+    WritableCopy copy = primaries.of(from.getShard());
     CopyContext context = copy.context();
     boolean toCopy =
         context.peers().isOtherCopy(Callers.require(Role.NODE).name(), from.getShard());
     if (!toCopy) {
       context.peers().requireReplica(from.getShard());
     }
-    PrimaryIncarnation primary = admit(copy, toCopy);
+    CopyIncarnation primary = admit(copy, toCopy);
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
         () -> {
@@ -85,13 +85,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         });
   }
 
-  private static boolean canSeed(CopyContext context, PrimaryIncarnation primary, LogMarker from)
+  private static boolean canSeed(CopyContext context, CopyIncarnation primary, LogMarker from)
       throws ReplicationException {
     WriteLog log = primary.log().forReplicas();
     return LogFeed.canSeed(log, from, context.backups().newest().map(Backup::snapshot));
   }
 
-  private static void sendBackup(Primary from, boolean paced, Outbound<BackupPiece> out)
+  private static void sendBackup(WritableCopy from, boolean paced, Outbound<BackupPiece> out)
       throws IOException {
     CopyContext context = from.context();
     Backup backup = context.backups().pinNewest().orElseThrow();
@@ -122,7 +122,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
   @Override
   public void inquire(Position shard, StreamObserver<OfferRequest> reply) {
-    Primary copy = primaries.of(shard.getShard());
+    WritableCopy copy = primaries.of(shard.getShard());
     copy.context().peers().requireCopy(shard.getShard());
     // It reads a file, and the upkeep thread may be busy for longer than the caller waits.
     CompletableFuture.supplyAsync(() -> copy.current().holding().withBackups(copy.context()))
@@ -156,12 +156,12 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
    *
    * @param toCopy whether a copy calls, which the primary may need before it can serve
    */
-  private PrimaryIncarnation admit(Primary copy, boolean toCopy) {
+  private CopyIncarnation admit(WritableCopy copy, boolean toCopy) {
     if (toCopy && !copy.context().identity().node().equals(copy.primary())) {
       throw ReplicationWire.status(
           new ReplicationException(ReplicationException.Kind.AWAY, "It does not lead the shard"));
     }
-    PrimaryIncarnation primary = copy.current();
+    CopyIncarnation primary = copy.current();
     try {
       if (!toCopy) {
         primary.log().forReplicas();
@@ -175,8 +175,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return primary;
   }
 
-  private Primary forReplica(int shard) {
-    Primary copy = primaries.of(shard);
+  private WritableCopy forReplica(int shard) {
+    WritableCopy copy = primaries.of(shard);
     copy.context().peers().requireReplica(shard);
     return copy;
   }

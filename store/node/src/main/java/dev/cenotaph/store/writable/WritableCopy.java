@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -35,19 +35,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A copy of a shard in a store that takes clients' writes, which it does while it leads. */
-public final class Primary implements NodeRole {
+public final class WritableCopy implements NodeRole {
   private static final long RECORD_LOSS_PATIENCE_S = 30;
-  private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
+  private static final Logger LOG = LoggerFactory.getLogger(WritableCopy.class);
 
   private final CopyContext context;
   private final WriteChecks checks;
   private final Survivors survivors = new Survivors();
-  private volatile PrimaryIncarnation current;
+  private volatile CopyIncarnation current;
 
-  public Primary(CopyContext context) throws IOException {
+  public WritableCopy(CopyContext context) throws IOException {
     this.context = context;
     checks = new WriteChecks(context.identity());
-    current = new PrimaryIncarnation(context);
+    current = new CopyIncarnation(context);
   }
 
   @Override
@@ -62,7 +62,7 @@ public final class Primary implements NodeRole {
 
   @Override
   public CompletableFuture<Void> confirmPrimary() {
-    PrimaryIncarnation now = current;
+    CopyIncarnation now = current;
     return now.whyOut() == null
         ? now.log().confirmPrimary()
         : CompletableFuture.failedFuture(new NotPrimaryException());
@@ -75,7 +75,7 @@ public final class Primary implements NodeRole {
 
   @Override
   public ShardWriter writer() {
-    PrimaryIncarnation now = current;
+    CopyIncarnation now = current;
     GroupCommit log = now.log().writer();
     if (now.log().loss() == null) {
       return (writes, outcomes) -> write(now, log, writes, outcomes);
@@ -92,7 +92,7 @@ public final class Primary implements NodeRole {
   }
 
   private void write(
-      PrimaryIncarnation now, @Nullable GroupCommit log, List<Write> writes, Outcomes outcomes) {
+      CopyIncarnation now, @Nullable GroupCommit log, List<Write> writes, Outcomes outcomes) {
     Answers answers = new Answers(outcomes);
     List<Write> sound = checks.sound(writes, answers);
     if (sound.isEmpty()) {
@@ -107,7 +107,7 @@ public final class Primary implements NodeRole {
 
   @Override
   public CompletableFuture<List<Long>> ack(List<Long> jobIds) {
-    PrimaryIncarnation now = current;
+    CopyIncarnation now = current;
     WriteLog log = now.log().log();
     GroupCommit writer = now.whyOut() == null ? now.log().writer() : null;
     if (writer == null && now.log().loss() == null) {
@@ -119,7 +119,7 @@ public final class Primary implements NodeRole {
         : now.acks().log(jobIds, log, writer);
   }
 
-  private static String whyOut(PrimaryIncarnation now) {
+  private static String whyOut(CopyIncarnation now) {
     return Objects.requireNonNullElse(now.log().loss(), "The node is starting or stopping");
   }
 
@@ -198,7 +198,7 @@ public final class Primary implements NodeRole {
 
   private void wipe(Lineage primary) {
     LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
-    replaceBy(primary, () -> PrimaryFiles.wipe(context, primary));
+    replaceBy(primary, () -> CopyFiles.wipe(context, primary));
   }
 
   /**
@@ -219,12 +219,12 @@ public final class Primary implements NodeRole {
         });
   }
 
-  /** See {@link PrimaryIncarnation#close(boolean)}. */
+  /** See {@link CopyIncarnation#close(boolean)}. */
   private <T> T reopenAfter(boolean applyAll, Io.Call<T> change) {
     try {
       current.close(applyAll);
       T result = change.call();
-      current = new PrimaryIncarnation(context);
+      current = new CopyIncarnation(context);
       return result;
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot replace the copy's data and log", e);
@@ -234,7 +234,7 @@ public final class Primary implements NodeRole {
 
   @Override
   public StoreStatus status() {
-    PrimaryIncarnation now = current;
+    CopyIncarnation now = current;
     WriteLog log = now.log().log();
     long applied = now.store().applier().offset();
     return new StoreStatus(
@@ -252,7 +252,7 @@ public final class Primary implements NodeRole {
     return context;
   }
 
-  PrimaryIncarnation current() {
+  CopyIncarnation current() {
     return current;
   }
 

@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.store.data.FolderTransfer;

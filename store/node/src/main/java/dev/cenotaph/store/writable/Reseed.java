@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.JournaledEngine;
@@ -123,7 +123,7 @@ final class Reseed implements AutoCloseable {
    * crash on the way leaves a copy with no log, which counts for nothing and seeds again.
    */
   static void swapIn(CopyContext context, Lineage primary, CopyLog old) throws IOException {
-    PrimaryFiles.giveUp(context, primary);
+    CopyFiles.giveUp(context, primary);
     context.data().swapIn();
     long end = context.data().marker().offset();
     Lineage lineage = primary.until(end);

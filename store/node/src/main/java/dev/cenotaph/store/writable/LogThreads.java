@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.store.log.LogEnvironment;

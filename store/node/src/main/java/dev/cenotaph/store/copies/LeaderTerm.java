@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * log, has the authority accept each set that the {@link Leader} wants, and applies the log before
  * the first request. Control loop only, except where it says otherwise.
  */
-final class Reign {
-  private static final Logger LOG = LoggerFactory.getLogger(Reign.class);
+final class LeaderTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
   /** Followers that hear a primary do not replace it, so one that cannot hear them must give up. */
   private static final long ALONE_NANOS = Duration.ofMillis(1200).toNanos();
@@ -41,7 +41,7 @@ final class Reign {
   private boolean applying;
   private long ticks;
 
-  Reign(long epoch, LogKeeper keeper, Election.Owner copy, Runnable resign) {
+  LeaderTerm(long epoch, LogKeeper keeper, Election.Owner copy, Runnable resign) {
     this.epoch = epoch;
     this.keeper = keeper;
     this.copy = copy;

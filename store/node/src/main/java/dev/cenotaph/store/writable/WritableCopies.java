@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import io.grpc.BindableService;
 import io.grpc.Status;
@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's copies by shard, for the services that other nodes call. Thread-safe. */
-public final class Primaries {
-  private final Map<Integer, Primary> byShard = new ConcurrentHashMap<>();
+public final class WritableCopies {
+  private final Map<Integer, WritableCopy> byShard = new ConcurrentHashMap<>();
 
-  public void add(int shard, Primary primary) {
+  public void add(int shard, WritableCopy primary) {
     byShard.put(shard, primary);
   }
 
@@ -20,8 +20,8 @@ public final class Primaries {
   }
 
   /** Throws UNAVAILABLE if the node has no copy of the shard, which it may yet be given. */
-  public Primary of(int shard) {
-    Primary primary = byShard.get(shard);
+  public WritableCopy of(int shard) {
+    WritableCopy primary = byShard.get(shard);
     if (primary == null) {
       throw Status.UNAVAILABLE
           .withDescription("This node has no copy of shard " + shard)

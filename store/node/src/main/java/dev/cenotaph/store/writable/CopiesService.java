@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import dev.cenotaph.store.v1.CopiesGrpc;
 import dev.cenotaph.store.v1.CopyMessage;
@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes other copies' messages to this node's, on the network's thread. */
 final class CopiesService extends CopiesGrpc.CopiesImplBase {
-  private final Primaries primaries;
+  private final WritableCopies primaries;
 
-  CopiesService(Primaries primaries) {
+  CopiesService(WritableCopies primaries) {
     this.primaries = primaries;
   }
 
@@ -23,7 +23,7 @@ final class CopiesService extends CopiesGrpc.CopiesImplBase {
 
       @Override
       public void onNext(CopyMessage message) {
-        Primary copy = primaries.of(message.getShard());
+        WritableCopy copy = primaries.of(message.getShard());
         if (caller == null) {
           shard = message.getShard();
           caller = copy.context().peers().requireCopy(shard);

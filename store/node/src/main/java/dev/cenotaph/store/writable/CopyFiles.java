@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
-record PrimaryFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
+record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
   @Override
   public void awaitApplied(Throttle throttle) {
     BooleanSupplier applied = copyLog.tailApplied();
@@ -53,7 +53,7 @@ record PrimaryFiles(CopyContext context, CopyLog copyLog) implements InboundFile
     if (!primary.includesRecordsOf(own)) {
       try (JournaledEngine engine = context.openEngine()) {
         Path aside = context.backups().takeAside(engine, own).folder();
-        LoggerFactory.getLogger(PrimaryFiles.class)
+        LoggerFactory.getLogger(CopyFiles.class)
             .warn("This copy held rows that its primary does not. They are kept in {}", aside);
       }
     }

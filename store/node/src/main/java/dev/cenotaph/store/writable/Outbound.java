@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;

@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.store.data.Backup;
@@ -19,12 +19,12 @@ final class SeedPace {
   /** So that a store of many small files is paced too. */
   private static final int PIECE_OVERHEAD_BYTES = 4096;
 
-  private final Primary primary;
+  private final WritableCopy primary;
   private final Backup backup;
   private CompletableFuture<Void> confirmed;
   private long bytes;
 
-  SeedPace(Primary primary, Backup backup) {
+  SeedPace(WritableCopy primary, Backup backup) {
     this.primary = primary;
     this.backup = backup;
     confirmed = primary.confirmPrimary();

@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -48,8 +48,7 @@ final class Repair {
    *
    * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
    */
-  Repair(
-      CopyContext context, PrimaryIncarnation primary, Survivors survivors, RepairOptions options)
+  Repair(CopyContext context, CopyIncarnation primary, Survivors survivors, RepairOptions options)
       throws IOException {
     this.context = context;
     data = context.data();

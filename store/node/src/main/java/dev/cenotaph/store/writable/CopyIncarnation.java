@@ -1,4 +1,4 @@
-package dev.cenotaph.store.primary;
+package dev.cenotaph.store.writable;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * A copy's open data together with its log, on real threads, files and connections. Even if writes
  * are lost and it stays out, it sweeps and confirms erasures.
  */
-final class PrimaryIncarnation implements CopyHost, Closeable {
+final class CopyIncarnation implements CopyHost, Closeable {
   private final NetworkThread network = new NetworkThread("copy");
   private final ThreadLoop control = new ThreadLoop(network.executor());
   private final ThreadLoop feed = new ThreadLoop("copy-feed");
@@ -64,7 +64,7 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
   private final Reseed reseed;
   private volatile boolean obsolete;
 
-  PrimaryIncarnation(CopyContext context) throws IOException {
+  CopyIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
         Recovery.recover(context.layout().writeLog(), new Folders(context), new SecureRandom());
     this.context = context;
@@ -74,7 +74,7 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
     log =
         new CopyLog(
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);
-    store = new StoreIncarnation(context, new PrimaryFiles(context, log));
+    store = new StoreIncarnation(context, new CopyFiles(context, log));
     link = new GrpcCopyLink(context, network, log::disconnected);
     reseed = new Reseed(context);
     shard =
@@ -237,7 +237,7 @@ final class PrimaryIncarnation implements CopyHost, Closeable {
         replayer.room().join();
       }
     } catch (LogDamagedException e) {
-      LoggerFactory.getLogger(PrimaryIncarnation.class).error("The rest of the log is lost", e);
+      LoggerFactory.getLogger(CopyIncarnation.class).error("The rest of the log is lost", e);
     }
     replayer.applied().join();
   }
