@@ -72,6 +72,7 @@ describes the product as it is.
 - [The shard map in the authority](shard-map.md)
 - [Storing a resent write once](writes-stored-once.md)
 - [Rebuilding a copy, and going on after a loss](rebuilding-and-loss.md)
+- [Simulating a shard with three copies](copies-in-the-simulation.md)
 
 ## External stores
 

@@ -127,7 +127,7 @@ class ModuleBoundariesTest {
                     "java.nio.channels..",
                     "java.util.concurrent.locks..",
                     "dev.cenotaph.store.data",
-                    "dev.cenotaph.store.primary",
+                    "dev.cenotaph.store.writable",
                     "dev.cenotaph.store.replica")
                 .or(JavaClass.Predicates.assignableTo(Random.class))
                 .or(
