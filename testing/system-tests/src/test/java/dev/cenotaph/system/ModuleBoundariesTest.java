@@ -117,7 +117,8 @@ class ModuleBoundariesTest {
   void theWriteLogAndReplicationHaveNoClockThreadChanceFileOrNetworkOfTheirOwn() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.cenotaph.store.log", "dev.cenotaph.store.replication")
+        .resideInAnyPackage(
+            "dev.cenotaph.store.log", "dev.cenotaph.store.replication", "dev.cenotaph.store.copies")
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.resideInAnyPackage(
