@@ -145,8 +145,14 @@ class ModuleBoundariesTest {
                         Fatal.class)))
         .orShould()
         .callMethodWhere(
-            target(
-                nameMatching("nanoTime|currentTimeMillis|\\w+Async|orTimeout|completeOnTimeout")))
+            target(nameMatching("nanoTime|currentTimeMillis|orTimeout|completeOnTimeout")))
+        .check(PRODUCT);
+    // The copies pass futures between their loops, and name the loop each time.
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.cenotaph.store.log", "dev.cenotaph.store.replication")
+        .should()
+        .callMethodWhere(target(nameMatching("\\w+Async")))
         .check(PRODUCT);
   }
 
