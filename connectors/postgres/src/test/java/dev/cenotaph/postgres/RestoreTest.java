@@ -95,7 +95,10 @@ class RestoreTest extends AttachedBank {
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
     String ours =
         "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^cenotaph'";
-    server.sql("TRUNCATE " + String.join(", ", server.sql(ours)));
+    // One at a time, because locking them all can deadlock with whatever is reading two of them.
+    for (String table : server.sql(ours)) {
+      server.sql("TRUNCATE " + table + " CASCADE");
+    }
     server.restoreDataOf("cenotaph", "cenotaph_link", "cenotaph_private");
     open();
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
