@@ -38,6 +38,7 @@ describes the product as it is.
 - [Webhooks without a queue](webhooks.md)
 - [Store nodes witness the authority's history](witnesses.md)
 - [Copying holds to the audit log](audited-controls.md)
+- [A Bloom filter that outgrew its cache](progress-table-filters.md)
 
 ## Proof
 

@@ -10,6 +10,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -21,6 +22,7 @@ import org.rocksdb.WriteOptions;
 /** A {@link Table} in RocksDB, with no write-ahead log. No read may overlap {@link #close}. */
 public final class RocksTable implements Table, AutoCloseable {
   private static final long CACHE_BYTES = 64 << 20;
+  private static final int CACHE_SHARD_BITS = 2;
   private static final long WRITE_BUFFER_BYTES = 32 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -28,7 +30,7 @@ public final class RocksTable implements Table, AutoCloseable {
     RocksDB.loadLibrary();
   }
 
-  private final LRUCache cache = new LRUCache(CACHE_BYTES);
+  private final LRUCache cache = new LRUCache(CACHE_BYTES, CACHE_SHARD_BITS);
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final Options options =
@@ -43,6 +45,10 @@ public final class RocksTable implements Table, AutoCloseable {
               new BlockBasedTableConfig()
                   .setBlockCache(cache)
                   .setFilterPolicy(filter)
+                  // A large file's whole filter would not fit in one shard of the cache, and every
+                  // get would then read it from the file again.
+                  .setIndexType(IndexType.kTwoLevelIndexSearch)
+                  .setPartitionFilters(true)
                   .setCacheIndexAndFilterBlocks(true));
   private final RocksDB db;
 
