@@ -48,7 +48,7 @@ The longest wait of a write, and in brackets `recovery_s`:
 - `settled_s` was infinite for every fault: the p99 never stayed within 25 ms for five seconds.
 - The kill comes during the erasure of 2M rows. The new primary led 0.26 s after it on `11e0bc85` and 0.41 s on `1a1d0eb9`, so over half
   of the wait came after the takeover. On `e744040b` it led after 1.9 s.
-- On `e744040b` seven changes of primary had no fault of the old primary behind them. Three were handovers by a primary that thought it
+- On `e744040b` the logs show six changes of primary with no fault of the old primary behind them. Two were handovers by a primary that thought it
   could not reach the authority. Every takeover of the later runs followed a fault.
 - Primaries were not spread out again afterwards. In one run a single node ended up leading all three of the ledger's shards.
 
