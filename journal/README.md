@@ -142,3 +142,4 @@ These are the runs behind the [performance page](../docs/performance.md), with t
 - [Each promise and its check](measurements/promise-checks.md)
 - [Sizing](measurements/sizing.md)
 - [Forty million tombstones](measurements/tombstones.md)
+- [Three copies on one machine](measurements/three-copies.md)
