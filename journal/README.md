@@ -143,3 +143,4 @@ These are the runs behind the [performance page](../docs/performance.md), with t
 - [Sizing](measurements/sizing.md)
 - [Forty million tombstones](measurements/tombstones.md)
 - [Three copies on one machine](measurements/three-copies.md)
+- [Fault tests, third round: three copies](measurements/fault-tests-3.md)

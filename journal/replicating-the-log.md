@@ -10,7 +10,7 @@ operator. A frozen primary that woke after its replacement had started confirmed
 | Option | Why not |
 |---|---|
 | A Ratis group for each shard | It loses committed entries when a disk is old, our start-up gate assumes fixed members, and a purge must rewrite the log, which Ratis does not allow. |
-| Waiting for every in-sync copy, as Kafka does | The slowest machine sets the tail, and a frozen follower stops all writes until it is evicted. It was built as a one-line change and measured. |
+| Waiting for every in-sync copy, as Kafka does | The slowest machine sets the tail, and a frozen follower stops all writes until it is evicted. It was [built](alternatives/all-in-sync.patch): a paused follower stalled writes for 1,052 ms, against 64 ms. |
 | **The primary and either follower, with the authority keeping the set** | Chosen. The log, its purge, backups and the gate stay as they were. |
 
 Only the last two were built. The price of the choice is in a takeover, which must hear from *both* followers.
@@ -66,7 +66,21 @@ barrier stream for each copy, and it is the first thing to undo for capacity.
 - Naming the new epoch in the data folder looked like one small sync. It shared a lock with checkpoints and backups, which are paced, and one takeover on separate machines waited 1.8 s at that step.
 - `WriteLog.tailDamage` compared the tail found at start with the *newest* epoch, which was always right while a log had one epoch for each start. After a takeover it called a sound log damaged, and a queue refused every ack.
 
-## Not tried
+## Fewer, larger rounds did not lower the tail
 
-Sending each frame to one follower, and to the other in batches every 16 ms, would save about a third of the followers' syncs. By the count of wake-ups that is 7% of the servers' CPU at 200,000 writes/s, and a stall of the
-first follower would add up to 16 ms to a write.
+Three copies cost about 20 server cores whether they take 50,000 or 200,000 writes a second, because batches shrink until the machine is full. So I expected that fewer rounds would buy back the tail.
+[A patch](alternatives/paced-frames-and-lazy-follower.patch) spaces frames and barriers apart, and sends each frame to one follower at once and to the other in batches.
+
+These are `main.json` with three copies at 200,000 writes/s on a quiet 32-core machine, for 15 s after 30 s of warm-up, with 500,000 preloaded rows and no large subject. Each is one run, in this order.
+"Waited" is the core-seconds that the machine waited for its host.
+
+| Variant | Write p50, ms | p99, ms | Server CPU-s a million | Waited |
+|---|--:|--:|--:|--:|
+| Frames and barriers 6 ms apart | Cut off by the run's time limit before its report | | | 82 |
+| Unchanged (`18a9fdc2`) | 21.5 | 83 | 106 | 14 |
+| The second follower fed every 16 ms | 13.5 | 65 | 101 | 2 |
+| Unchanged | 11.7 | 55 | 99 | 2 |
+| That, and frames and barriers 4 ms apart | 13.5 | 54 | 91 | 1 |
+
+Together they save perhaps 8% of the CPU, and no latency that these runs can show, so neither was kept. The goal of 25 ms is missed. What is left is the cost of 45 processes that each wake for every batch, barrier and
+sync, on one disk that takes about 4,000 flushes a second. One barrier and one sync for all of a node's copies is the next design to try.

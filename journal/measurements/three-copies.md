@@ -115,3 +115,6 @@ was 10.6 s. The ledger's two shards each claimed two epochs as they came back, a
 On all three authority nodes the thread that applies the Raft log used a whole core. In 23 of 24 dumps it was in `RocksDB.get`, called by
 `ProgressTable.addReport`, which reads and writes one record for each copy and erasure. Why those reads were so slow was not measured, and
 the workload was not run with one copy.
+
+After [the fix](../progress-table-filters.md), `18a9fdc2` passed with the smaller values, in one run: 199,782 writes/s, no violation, failed write or takeover, and the burst complete in 35 s at p99.
+Write p99 was 1,283 ms over the run, and the two replicas recovered in 13.3 and 10.7 s.
