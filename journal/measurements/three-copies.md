@@ -1,9 +1,9 @@
 # Three copies on one machine
 
-These are the first runs of three copies at full load. They cover `e744040b` to `4db599e3`, and say nothing of later commits.
+These are the first runs of three copies at full load. They cover `e744040b` to `18a9fdc2`.
 
 - **`e744040b` is the first commit that was run on `machine-loss.json`, and it passed**, with no violation and no failed write.
-- **`restored-replica.json` failed with three copies.** The authority could not keep up with its burst of 108,000 erasures.
+- **`restored-replica.json` failed with three copies.** The authority could not keep up with its burst of 108,000 erasures. It passed after [a fix](../progress-table-filters.md).
 - **Three copies met the 25 ms gate at no rate that was tried**, not even 50,000 writes/s. They do carry 200,000.
 - One copy is not measurably slower than before.
 
