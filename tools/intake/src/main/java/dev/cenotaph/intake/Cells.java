@@ -1,12 +1,7 @@
 package dev.cenotaph.intake;
 
 import com.google.common.base.CharMatcher;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /** Splits text into cells that have no space around them. */
 final class Cells {
@@ -18,23 +13,14 @@ final class Cells {
 
   private Cells() {}
 
-  static CSVParser parser(String text, char delimiter) throws IOException {
-    return CSVParser.parse(
-        text,
-        CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get());
-  }
-
-  static List<String> of(CSVRecord row) {
-    return row.stream().map(Cells::trim).toList();
-  }
-
   /** The cells of one line, or none if its quotes do not pair up. */
   static List<String> of(String line, char delimiter) {
-    try (CSVParser parser = parser(line, delimiter)) {
-      return parser.stream().findFirst().map(Cells::of).orElse(List.of());
-    } catch (IOException | UncheckedIOException unpaired) {
-      return List.of();
-    }
+    return new Rows(line, delimiter).next().map(Rows.Row::cells).orElse(List.of());
+  }
+
+  /** A heading that is wrapped over lines, as it would be typed on one. */
+  static String unwrap(String heading) {
+    return SPACE.trimAndCollapseFrom(heading, ' ');
   }
 
   static String trim(String text) {

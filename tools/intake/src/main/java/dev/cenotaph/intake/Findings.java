@@ -1,6 +1,7 @@
 package dev.cenotaph.intake;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import dev.cenotaph.intake.SubjectFile.Entry;
 import dev.cenotaph.intake.SubjectFile.Remark;
 import dev.cenotaph.protocol.Ids;
@@ -32,6 +33,8 @@ final class Findings {
   /** The ids that were not marked as text, and so are also checked as a whole list. */
   private final List<String> plain = new ArrayList<>();
 
+  private int lastPlainLine;
+  private boolean titleLikeId;
   private int flawCount;
 
   /** The start of some text, with nothing in it that a terminal would act on. */
@@ -40,19 +43,38 @@ final class Findings {
   }
 
   void cell(int line, String cell) {
+    if (!takeLiteral(line, cell)) {
+      SuspectIds.about(cell)
+          .ifPresentOrElse(doubt -> doubt(line, cell, doubt), () -> takePlain(line, cell));
+    }
+  }
+
+  /** A cell that its row casts doubt on, which is taken only if it is marked as text. */
+  void doubtful(int line, String cell, String doubt) {
+    if (!takeLiteral(line, cell)) {
+      doubt(line, cell, doubt);
+    }
+  }
+
+  /** Whether some id so far is a capitalised word, as a title would be. */
+  boolean hasTitleLikeId() {
+    return titleLikeId;
+  }
+
+  private boolean takeLiteral(int line, String cell) {
     Matcher literal = LITERAL.matcher(cell);
     if (literal.matches()) {
       exactly(line, literal.group(1));
-      return;
     }
-    SuspectIds.about(cell)
-        .ifPresentOrElse(
-            doubt -> doubt(line, cell, doubt),
-            () -> {
-              if (exactly(line, cell)) {
-                plain.add(cell);
-              }
-            });
+    return literal.matches();
+  }
+
+  private void takePlain(int line, String id) {
+    if (exactly(line, id)) {
+      plain.add(id);
+      lastPlainLine = line;
+      titleLikeId |= SuspectIds.isTitle(id);
+    }
   }
 
   /** Takes an id as it stands, and says whether it is valid. */
@@ -82,6 +104,12 @@ final class Findings {
     for (String id : SuspectIds.rounded(plain)) {
       doubt(lineOf(id), id, "may have lost every digit after the 15th in a spreadsheet");
     }
+    if (!plain.isEmpty()
+        && lastPlainLine == entries.get(entries.size() - 1).line()
+        && SuspectIds.endsInTotal(Lists.transform(entries, Entry::subject))) {
+      doubt(
+          lastPlainLine, plain.get(plain.size() - 1), "is the count or total of the ids above it");
+    }
     if (!hasHeader && !plain.isEmpty() && lineOf(plain.get(0)) == entries.get(0).line()) {
       String first = plain.get(0);
       if (SuspectIds.standsOut(first, plain.subList(1, plain.size()))) {
@@ -93,6 +121,7 @@ final class Findings {
                 + "; if it is an id, add the line \"subject\" above it");
       }
     }
+    notes.sort(Comparator.comparingInt(Remark::line));
     flaws.sort(Comparator.comparingInt(Remark::line));
     return new SubjectFile(flawCount == 0 ? entries : List.of(), notes, flaws, flawCount);
   }

@@ -1,14 +1,14 @@
 package dev.cenotaph.intake;
 
+import dev.cenotaph.intake.Rows.Row;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The line that names the columns. It also decides the delimiter: the one that makes the name of
- * the ids' column a cell of its own.
+ * The row that names the columns. It also decides the delimiter: the one that makes the name of the
+ * ids' column a cell of its own.
  *
  * @param line counted from 1
  * @param chosen the column that the operator named, or null to look for {@code subject}
@@ -23,20 +23,31 @@ record Header(int line, char delimiter, List<String> names, @Nullable String cho
           "(?i)id|from|to|sender|assignee|priority|.*(customer|client|user|account|member|person"
               + "|contact|request[eo]r|reporter|subscriber|e-?mail|[ug]uid)(?![ _-]name).*");
 
-  static Optional<Header> find(List<String> lines, @Nullable String chosen) {
+  static Optional<Header> find(String text, @Nullable String chosen) {
     // This spares a long list of ids from being parsed once for each delimiter.
     Pattern likely =
         Pattern.compile(
-            chosen == null ? "(?i)\\b" + SUBJECT + "(?![\\w-])" : "(?iu)" + Pattern.quote(chosen));
-    return IntStream.range(0, lines.size())
-        .filter(i -> likely.matcher(lines.get(i)).find())
-        .boxed()
-        .flatMap(
-            i ->
-                Cells.DELIMITERS.stream()
-                    .map(by -> new Header(i + 1, by, Cells.of(lines.get(i), by), chosen)))
-        .filter(header -> header.names.stream().anyMatch(header::namesIds))
-        .findFirst();
+            chosen == null
+                ? "(?i)\\b" + SUBJECT + "(?![\\w-])"
+                : "(?iu)" + Pattern.quote(chosen.split("[ \"]", 2)[0]));
+    if (!likely.matcher(text).find()) {
+      return Optional.empty();
+    }
+    Header first = null;
+    for (char delimiter : Cells.DELIMITERS) {
+      Rows rows = new Rows(text, delimiter);
+      for (Optional<Row> row = rows.next(); row.isPresent(); row = rows.next()) {
+        if (first != null && row.get().line() >= first.line) {
+          break;
+        }
+        List<String> names = row.get().cells().stream().map(Cells::unwrap).toList();
+        Header header = new Header(row.get().line(), delimiter, names, chosen);
+        if (names.stream().anyMatch(header::namesIds)) {
+          first = header;
+        }
+      }
+    }
+    return Optional.ofNullable(first);
   }
 
   /** Whether a cell is the name of the ids' column. */
@@ -72,6 +83,6 @@ record Header(int line, char delimiter, List<String> names, @Nullable String cho
   }
 
   boolean isRepeatedBy(List<String> cells) {
-    return String.join("\n", cells).equalsIgnoreCase(String.join("\n", names));
+    return Cells.unwrap(String.join("\0", cells)).equalsIgnoreCase(String.join("\0", names));
   }
 }

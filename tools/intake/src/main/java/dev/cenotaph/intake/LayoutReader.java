@@ -3,47 +3,64 @@ package dev.cenotaph.intake;
 import static dev.cenotaph.intake.Findings.quote;
 
 import com.google.common.base.CharMatcher;
+import dev.cenotaph.intake.Rows.Row;
 import dev.cenotaph.protocol.Ids;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a file's layout, and hands the cells that should hold ids to {@link Findings}. */
 final class LayoutReader {
   private static final String UNPAIRED = "the quotes that start here do not pair up";
 
+  private static final int NAMES_QUOTED = 10;
+
   private final List<String> lines;
+  private final String text;
   private final @Nullable String column;
   private final Findings found = new Findings();
 
   LayoutReader(List<String> lines, @Nullable String column) {
     this.lines = lines;
+    text = String.join("\n", lines);
     this.column = column;
   }
 
   SubjectFile result() {
-    Optional<Header> header = Header.find(lines, column);
+    Optional<Header> header = Header.find(text, column);
     header.ifPresentOrElse(this::readWith, this::readWithoutHeader);
     return found.finish(header.isPresent());
   }
 
   private void readWithoutHeader() {
     if (column == null) {
-      readList(null);
-    } else {
-      found.flaw(1, "no column is named " + quote(column));
+      readList(null, 1);
+      return;
+    }
+    found.flaw(1, "no column is named " + quote(column));
+    if (Cells.DELIMITERS.stream().allMatch(by -> firstRowIsBroken(new Rows(text, by)))) {
+      found.flaw(1, UNPAIRED);
     }
   }
 
+  private static boolean firstRowIsBroken(Rows rows) {
+    return rows.next().isEmpty() && rows.broken();
+  }
+
   private void readWith(Header header) {
-    readTitles(header);
+    Rows rows = new Rows(text, header.delimiter());
+    List<Row> above = new ArrayList<>();
+    while (rows.line() < header.line()) {
+      rows.next().filter(row -> !blank(row)).ifPresent(above::add);
+    }
+    rows.next();
+    readBelow(header, rows);
+    above.forEach(row -> readAbove(header, row));
+  }
+
+  private void readBelow(Header header, Rows rows) {
     String name = quote(header.names().get(header.idColumn()));
     if (header.names().stream().filter(header::namesIds).count() > 1) {
       found.flaw(header.line(), "more than one column is named " + name + "; rename all but one");
@@ -53,7 +70,7 @@ final class LayoutReader {
           "beside %s, %s may hold the titles of messages; %s"
               .formatted(quoteAll(header.rivals()), name, SuspectIds.NAME_THE_COLUMN));
     } else if (header.names().size() == 1) {
-      readList(header);
+      readList(header, rows.line());
     } else {
       List<String> others =
           header.names().stream().filter(n -> !n.isEmpty() && !header.namesIds(n)).toList();
@@ -61,46 +78,47 @@ final class LayoutReader {
         found.note(
             header.line(), "only the column %s is used, not %s".formatted(name, quoteAll(others)));
       }
-      readTable(header);
+      readTable(header, rows);
     }
   }
 
   private static String quoteAll(List<String> names) {
-    return names.stream().map(Findings::quote).collect(Collectors.joining(", "));
+    String first =
+        names.stream().limit(NAMES_QUOTED).map(Findings::quote).collect(Collectors.joining(", "));
+    return names.size() > NAMES_QUOTED
+        ? "%s and %d more".formatted(first, names.size() - NAMES_QUOTED)
+        : first;
   }
 
-  /** Sorting a sheet or joining two files leaves ids above the header, and those are no title. */
-  private void readTitles(Header header) {
-    List<Integer> above =
-        IntStream.range(1, header.line()).filter(n -> !Cells.blank(line(n))).boxed().toList();
-    long idLike = above.stream().filter(n -> !idIn(header, line(n)).isEmpty()).count();
-    for (int n : above) {
-      String id = idIn(header, line(n));
-      if (!id.isEmpty() && (idLike > 1 || SuspectIds.hasDigit(id))) {
-        found.flaw(
-            n,
-            "%s is above the header on line %d, but could be an id; move it below or delete it"
-                .formatted(quote(id), header.line()));
-      } else {
-        found.note(n, "skipped as a title: " + quote(line(n)));
-      }
+  /**
+   * Sorting a sheet or joining two files leaves ids above the header. So a valid id there is a
+   * title only if it is a capitalised word, and the rows below look different.
+   */
+  private void readAbove(Header header, Row row) {
+    String id = cell(row.cells(), header.idColumn());
+    boolean unlikeRows = row.cells().size() < header.names().size() || !found.hasTitleLikeId();
+    if (Ids.flaw(id) != null
+        || id.endsWith(":")
+        || id.startsWith("sep=")
+        || id.startsWith("```")
+        || (SuspectIds.isTitle(id) && unlikeRows)) {
+      found.note(row.line(), "skipped as a title: " + quote(line(row.line())));
+    } else {
+      found.flaw(
+          row.line(),
+          "%s is above the header on line %d, but could be an id; move it below or delete it"
+              .formatted(quote(id), header.line()));
     }
-  }
-
-  /** What the line has in the subject column if that could be an id, or the empty string. */
-  private static String idIn(Header header, String line) {
-    String cell = cell(Cells.of(line, header.delimiter()), header.idColumn());
-    return Ids.flaw(cell) != null || cell.endsWith(":") || cell.startsWith("sep=") ? "" : cell;
   }
 
   /**
    * With one column nothing shows the delimiter, so any that is not quoted is ambiguous. Some login
    * services put a bar in every id, so an operator who names the only column vouches for bars.
    */
-  private void readList(@Nullable Header header) {
+  private void readList(@Nullable Header header, int from) {
     CharMatcher ambiguous =
         column == null ? Cells.DELIMITER : Cells.DELIMITER.and(CharMatcher.isNot('|'));
-    for (int n = header == null ? 1 : header.line() + 1; n <= lines.size(); n++) {
+    for (int n = from; n <= lines.size(); n++) {
       String text = Cells.trim(line(n));
       if (Cells.blank(text)) {
         continue;
@@ -128,34 +146,42 @@ final class LayoutReader {
     }
   }
 
-  private void readTable(Header header) {
-    String body = String.join("\n", lines.subList(header.line(), lines.size()));
-    int n = header.line() + 1;
-    try (CSVParser parser = Cells.parser(body, header.delimiter())) {
-      for (Iterator<CSVRecord> rows = parser.iterator(); rows.hasNext(); ) {
-        readRow(header, n, Cells.of(rows.next()));
-        n = header.line() + 1 + Math.toIntExact(parser.getCurrentLineNumber());
+  private void readTable(Header header, Rows rows) {
+    for (Optional<Row> row = rows.next(); row.isPresent(); row = rows.next()) {
+      if (!blank(row.get())) {
+        readRow(header, row.get().line(), row.get().cells());
       }
-    } catch (IOException | UncheckedIOException unpaired) {
-      found.flaw(n, UNPAIRED);
     }
+    if (rows.broken()) {
+      found.flaw(rows.line(), UNPAIRED + " within %,d characters".formatted(Rows.MAX_CHARS));
+    }
+  }
+
+  private static boolean blank(Row row) {
+    return row.cells().stream().allMatch(Cells::blank);
   }
 
   private void readRow(Header header, int n, List<String> cells) {
     int width = header.names().size();
     String id = cell(cells, header.idColumn());
-    if (cells.stream().allMatch(Cells::blank)) {
-      return;
-    }
+    String label = cells.stream().filter(cell -> !cell.isEmpty()).findFirst().orElse("");
     if (header.isRepeatedBy(cells)) {
       found.note(n, "skipped as a repeat of the header");
-    } else if (cells.stream().skip(width).anyMatch(cell -> !cell.isEmpty())) {
+    } else if (cells.size() > width) {
+      // Even an empty extra cell: it may be the last column, pushed out by a stray delimiter.
       found.flaw(
           n,
-          "%d cells under a header of %d; put text that holds the delimiter in double quotes"
+          ("%d cells under a header of %d; put text that holds the delimiter in double quotes,"
+                  + " or give the header as many cells")
               .formatted(cells.size(), width));
     } else if (id.isEmpty()) {
       found.flaw(n, "the subject cell is empty; enter the id or delete the line");
+    } else if (cells.size() < width && SuspectIds.isIdLike(cell(cells, header.idColumn() - 1))) {
+      // Programs leave out empty cells at the end, but here the missing one may be to the left.
+      found.flaw(
+          n,
+          "%d cells under a header of %d, so the id may have moved; add the missing cells"
+              .formatted(cells.size(), width));
     } else if (header.ours()) {
       readOurRow(n, id, cell(cells, header.column("state")));
     } else if (cells.stream().anyMatch(header::namesIds)) {
@@ -165,6 +191,8 @@ final class LayoutReader {
     } else if (header.mayNameTitles() && SuspectIds.isTitle(id) && SuspectIds.about(id).isEmpty()) {
       found.flaw(
           n, quote(id) + " looks like the title of a message; " + SuspectIds.NAME_THE_COLUMN);
+    } else if (!label.equals(id) && SuspectIds.labelsTotal(label)) {
+      found.doubtful(n, id, "may be a total, since its row starts with " + quote(label));
     } else {
       found.cell(n, id);
     }

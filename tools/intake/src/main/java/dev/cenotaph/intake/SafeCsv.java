@@ -21,7 +21,10 @@ public final class SafeCsv {
   /** A cell starts after any delimiter, for a spreadsheet that expects another than the comma. */
   private static final String CELL_START = "(?<![^,;\\t\\r\\n])";
 
-  private static final Pattern ACTIVE = Pattern.compile(CELL_START + "(?=[\\s\"]*[=+@'-])");
+  /** A long run of spaces is guarded whatever follows it, which keeps the search linear. */
+  private static final Pattern ACTIVE =
+      Pattern.compile(CELL_START + "(?=[\\s\"]{0,15}[=+@'-]|[\\s\"]{16})");
+
   private static final Pattern GUARD = Pattern.compile(CELL_START + "'");
 
   /**

@@ -28,7 +28,8 @@ public record SubjectFile(
   }
 
   /**
-   * Throws {@link IllegalArgumentException} if this is not text, or has too many lines.
+   * Throws {@link IllegalArgumentException} if this is not text, or has too many lines or too long
+   * a one.
    *
    * @param column the heading of the ids, or null to look for {@code subject}
    */
@@ -40,6 +41,13 @@ public record SubjectFile(
         "This is not UTF-8 text; it may be a workbook or UTF-16. Save it as \"CSV UTF-8\".");
     List<String> lines = text.replace("\uFEFF", "").lines().limit(maxLines + 1L).toList();
     checkArgument(lines.size() <= maxLines, "A file may have %s lines; split it.", maxLines);
-    return new LayoutReader(lines, column == null ? null : Cells.trim(column)).result();
+    for (int i = 0; i < lines.size(); i++) {
+      checkArgument(
+          lines.get(i).length() <= Rows.MAX_CHARS,
+          "Line %s has more than %s characters. Put each id on a line of its own.",
+          i + 1,
+          Rows.MAX_CHARS);
+    }
+    return new LayoutReader(lines, column == null ? null : Cells.unwrap(column)).result();
   }
 }

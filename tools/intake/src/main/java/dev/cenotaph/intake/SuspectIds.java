@@ -1,6 +1,8 @@
 package dev.cenotaph.intake;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -12,6 +14,8 @@ final class SuspectIds {
   private static final String HEADING_WORD =
       "(customer|cust|client|user|account|member|subject|person|contact|requester|subscriber"
           + "|external|primary|name|login|e-?mail|mail|address(e)?|phone|ticket"
+          + "|kunde(n)?|benutzer|nutzer|konto|mitglied|nummer|nr|kennung|klant|gebruiker|kund"
+          + "|cliente|usuario|utente|utilisateur|identifiant|courriel|compte|correo|numero|klient"
           + "|id|identifier|[ug]uid|number|no|ref|reference|key)s?";
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
   private static final String REFILL = "; format the column as text and enter the ids again";
@@ -19,6 +23,11 @@ final class SuspectIds {
   private static final Pattern ROUNDED = Pattern.compile("\\d{15}0+");
   private static final Pattern WORD = Pattern.compile("[A-Za-z][^\\d@]*");
   private static final Pattern TITLE = Pattern.compile("[A-Z][A-Za-z:.!?-]+");
+  private static final Pattern TOTAL =
+      Pattern.compile(
+          "(?iu)(.* )?((grand|sub)[ _-]?)?(total(s|e| général)?|totaal|sum(me|a|ma)?|somme|count"
+              + "|average|anzahl|gesamt|(gesamt)?ergebnis|razem|итого?|合計|集計|[合总]计|汇总)"
+              + "( ?:| ?\\(.*\\))?");
 
   private record Rule(Pattern pattern, String doubt) {
     Rule(String regex, String doubt) {
@@ -36,14 +45,15 @@ final class SuspectIds {
               "looks like a number that a spreadsheet has reformatted" + REFILL),
           new Rule(
               "\\d{1,2}([/.])\\d{1,2}\\1\\d{4}|\\d{1,2}/\\d{1,2}/\\d{2}|\\d{1,2}-%s(-\\d{2,4})?"
-                  .formatted(MONTH),
+                      .formatted(MONTH)
+                  + "|(?=(?-i:[A-Z][a-z]))%s-\\d{2}".formatted(MONTH),
               "looks like an id that a spreadsheet has turned into a date" + REFILL),
           new Rule(
-              "#+|#(n/a|ref!|value!|name\\?|num!|null!|div/0!)|n/a|null|none|nan|-+",
+              "#+|#(n/[ad]|nv|[a-z/_]+0?[!?])|n/a|(?-i:NA|\\\\N)|null|none|nan|undefined|-+",
               "stands for a missing value; enter the id or delete the line"),
           new Rule("```.*|[=*_~.]{3,}", "looks like a border around the list; delete the line"),
           new Rule(
-              "'[\\d=+@-].*",
+              "'([\\d=+@-].*|.*')",
               "starts with an apostrophe, which may only be a spreadsheet's mark for text"),
           new Rule(
               "(%1$s[\\W_&&[^@]]?){0,4}%1$s:?|(grand[_-]?|sub)?totals?:?".formatted(HEADING_WORD),
@@ -64,7 +74,7 @@ final class SuspectIds {
   static boolean standsOut(String first, List<String> rest) {
     return WORD.matcher(first).matches()
         && !rest.isEmpty()
-        && (rest.stream().allMatch(id -> hasDigit(id) || id.contains("@"))
+        && (rest.stream().allMatch(SuspectIds::isIdLike)
             || (capitalised(first) && rest.stream().noneMatch(SuspectIds::capitalised)));
   }
 
@@ -77,13 +87,37 @@ final class SuspectIds {
     return numbers.stream().allMatch(ROUNDED.asMatchPredicate()) ? numbers : List.of();
   }
 
+  static boolean labelsTotal(String cell) {
+    return TOTAL.matcher(cell).matches();
+  }
+
+  /**
+   * Whether the last id is the count or the sum of the others, which shows a total in any language.
+   * Ids that simply go up by one, such as 1, 2, 3, are no such case.
+   */
+  static boolean endsInTotal(List<String> ids) {
+    int above = ids.size() - 1;
+    Long last = above < 2 ? null : Longs.tryParse(ids.get(above));
+    if (last == null || Objects.equals(Longs.tryParse(ids.get(above - 1)), last - 1)) {
+      return false;
+    }
+    long sum =
+        ids.stream()
+            .limit(above)
+            .map(Longs::tryParse)
+            .filter(Objects::nonNull)
+            .reduce(0L, Long::sum);
+    return last == above || (last == sum && !ids.subList(0, above).contains(ids.get(above)));
+  }
+
   /** Whether a cell reads like the title of a message, such as "GDPR" or "Delete my data". */
   static boolean isTitle(String cell) {
     return TITLE.matcher(cell.split(" ", 2)[0]).matches();
   }
 
-  static boolean hasDigit(String text) {
-    return text.chars().anyMatch(Character::isDigit);
+  /** Whether a cell has a digit or an at sign, as most ids do and most words do not. */
+  static boolean isIdLike(String cell) {
+    return cell.chars().anyMatch(c -> Character.isDigit(c) || c == '@');
   }
 
   private static boolean capitalised(String text) {

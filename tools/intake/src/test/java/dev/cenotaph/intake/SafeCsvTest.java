@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 
 class SafeCsvTest {
   private static final String AWKWARD = "=+-@',;\"01.E#a";
@@ -32,5 +34,15 @@ class SafeCsvTest {
 
     assertThat(SubjectFileTest.subjects(text.toString())).isEqualTo(ids);
     assertThat(text.toString()).doesNotContainPattern("(?m)(^|[,;])[\" ]*[=+@-]");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void aLongRunOfTabsIsWrittenInLinearTime() throws IOException {
+    StringBuilder text = new StringBuilder();
+    new SafeCsv(text, List.of("subject", "erasure_id"))
+        .row(List.of("a", "\t".repeat(1 << 20) + "=1"));
+
+    assertThat(text.toString()).endsWith("\t'=1\"\r\n");
   }
 }

@@ -37,6 +37,10 @@ class SubjectFileTest {
         "\uFEFFSUBJECT\n007\nSubject\ncus-2\n",
         "ticket,subject\nT-1,007\n,\nT-2, cus-2 \n",
         "Name;Subject;Note\r\n\"Lee; Ann\";007;\"two\r\nlines\"\r\n;;\r\nBo;\"cus-2\"\r\n",
+        "Agent,\"Case\nnumber\",subject,Done\r\nann,1001,007,\r\nbob,1002,cus-2,\r\n",
+        "\"Subject\r\nID\";\"Case\nnumber\"\n007;1\ncus-2;2",
+        "subject,scope\n007,total\ncus-2,total",
+        "Name,subject\nTotal,=\"007\"\nBo,cus-2",
         "note\tsubject\n\t007\na, b\tcus-2\n",
         "Requests for \"January,,\nExported:,2027-01-05,\n,,\nsubject,ticket,\n007,T,\ncus-2,T,",
         "Requests\n\nSubject ID\n007\ncus-2",
@@ -54,6 +58,7 @@ class SubjectFileTest {
     assertThat(subjects("../x\n\"a,b\"\nsubject-1\n=1+1\na\"b\n1e5\n10.0.0.1\n=\"1.23E+11\""))
         .containsExactly("../x", "a,b", "subject-1", "=1+1", "a\"b", "1e5", "10.0.0.1", "1.23E+11");
     assertThat(subjects("ann\nbob\nAnn")).containsExactly("ann", "bob", "Ann");
+    assertThat(subjects("1\n2\n3")).hasSize(3);
     assertThat(subjects("4000123412341230\n4000123412341231")).hasSize(2);
   }
 
@@ -95,6 +100,21 @@ class SubjectFileTest {
         arguments("subject\na;b", 2, "several columns"),
         arguments("cus-1\nsubject\ncus-2", 1, "above the header"),
         arguments("T-1,cus-1\nticket,subject\nT-2,cus-2", 1, "above the header"),
+        arguments("anna@example.test\nsubject\ntom@example.test", 1, "above the header"),
+        arguments("anna\nsubject\ntom\nzoe", 1, "above the header"),
+        arguments("Anna\nsubject\nTom\nZoe", 1, "above the header"),
+        arguments("Name,subject\nAnn Lee,3001\nBob Ray,3002\nTotal,6003", 4, "total"),
+        arguments("Name,subject\nAnn,3001\nAnn Count,1\nBob,3002", 3, "total"),
+        arguments("Nimi,subject\nAnn,3001\nBob,3002\nYhteensä,6003", 4, "total"),
+        arguments("subject\ncus-1\ncus-7\n2", 4, "count"),
+        arguments("Cases,subject,Notes\n4100,4001,\n4101,4102,4002,", 3, "4 cells"),
+        arguments("Case,subject,Order\n1,4001,776\n4002,777", 3, "2 cells"),
+        arguments("kunde\nann\nbob", 1, "heading"),
+        arguments("subject\nMar-27", 2, "date"),
+        arguments("subject\n#SPILL!", 2, "missing"),
+        arguments("subject\n\\N", 2, "missing"),
+        arguments("subject\n'cus-1'", 2, "apostrophe"),
+        arguments("subject,n\na," + (",".repeat(99_999) + "\"\n\"").repeat(3), 2, "250,000"),
         arguments("subject,Subject\na,b", 1, "more than one"),
         arguments("name,subject\nLee,Ann,cus-1", 2, "3 cells"),
         arguments("name,subject\nAnn,", 2, "empty"),
@@ -140,5 +160,7 @@ class SubjectFileTest {
         .hasMessageContaining("CSV UTF-8");
     assertThatThrownBy(() -> SubjectFile.parse("a\nb\nc".getBytes(UTF_8), 2, null))
         .hasMessageContaining("2 lines");
+    assertThatThrownBy(() -> read("subject" + ",7".repeat(200_000)))
+        .hasMessageContaining("Line 1 has more than");
   }
 }
