@@ -979,7 +979,7 @@ paths:
         - {name: Cenotaph-Generation, in: header, schema: {type: integer}}
         - name: Idempotency-Key
           in: header
-          description: "Makes a retry safe. A write with the same subject, generation and idempotency key as one of the shard's last 250,000 writes that had one passes the gate, gets 200, and is not stored again, whatever its row and value."
+          description: "Makes a retry safe. A write with the same subject, generation and idempotency key as one of the shard's last 250,000 writes that had one passes the gate, gets 200, and is not stored again. If its row or value differs, it gets 400."
           schema: {type: string, pattern: "^[ -~]{1,128}$"}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:

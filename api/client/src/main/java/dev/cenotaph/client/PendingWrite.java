@@ -42,7 +42,8 @@ final class PendingWrite extends Sendings {
     for (PendingWrite pending : ended) {
       try {
         pending.callback.accept(pending.outcome);
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
+        // Other JVM languages throw checked exceptions, and the other callers need their outcomes.
         LOG.error("A write's callback failed", e);
       }
     }

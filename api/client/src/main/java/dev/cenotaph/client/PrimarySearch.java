@@ -7,6 +7,7 @@ import dev.cenotaph.client.Route.Ground;
 import dev.cenotaph.protocol.v1.Rejection;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +67,8 @@ final class PrimarySearch {
   static boolean mayPass(Status status) {
     return switch (status.getCode()) {
       case ABORTED, UNAVAILABLE, CANCELLED, DEADLINE_EXCEEDED -> true;
+      // So gRPC reports a write to a socket that has closed.
+      case UNKNOWN, INTERNAL -> status.getCause() instanceof IOException;
       default -> false;
     };
   }

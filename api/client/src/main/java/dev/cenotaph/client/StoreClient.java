@@ -292,6 +292,11 @@ public final class StoreClient {
         shards.get(shard), RowsGrpc.getDeadLettersMethod(), scanRequest(shard, cursor, limit));
   }
 
+  /** Whether a write replaces its row, so that writes to different rows may go in any order. */
+  boolean replacesRows() {
+    return kind == StoreKind.KEY_VALUE || kind == StoreKind.BLOB || kind == StoreKind.SEARCH;
+  }
+
   boolean closed() {
     return shards.get(0).route().closed();
   }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams one value to a blob store from the caller's thread, a piece at a time. After a failure it
- * starts again at the shard's primary, under the same sender and id, for up to one more deadline.
+ * starts again at the shard's primary, under the same sender and id, until it has got no further
+ * for one deadline.
  */
 final class Upload {
   private static final long ID = 1;
@@ -32,6 +33,7 @@ final class Upload {
   private final PrimarySearch search;
   private final Sendings sendings = new Sendings();
   private Sender sender = Sendings.newSender();
+  private int piecesSent;
   private @Nullable Deadline retryUntil;
 
   /** The value goes under the write's name. A value that cannot be read stores nothing. */
@@ -79,6 +81,10 @@ final class Upload {
         Mutation message = piece.setValue(bytes).build();
         open = search.await(deadline, (timeout, unit) -> call.write(message, timeout, unit));
         piece.clear();
+        if (open && index > piecesSent) {
+          piecesSent = index;
+          retryUntil = null;
+        }
       } while (open && bytes.size() == UploadValue.PIECE_BYTES);
       // Until the stream's end is sent the node has no whole value, and so can store nothing.
       if (open) {
@@ -117,6 +123,9 @@ final class Upload {
       return sendings.givenUp(new Outcome.Invalid(detail));
     }
     sendings.unanswered();
+    if (route.closed()) {
+      return sendings.givenUp(Outcomes.CLOSED);
+    }
     if (PrimarySearch.mayPass(status) && pause(search.failed(status))) {
       return null;
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.ForkJoinPool;
  * @param concurrency jobs in progress at once, shared evenly among the queue's shards; each shard
  *     gets at least one
  * @param visibility how long a job may take before the queue hands it out again
- * @param executor where handlers start and their writes complete
+ * @param executor where handlers start
  */
 public record WorkerOptions(
     int concurrency, Duration visibility, Executor executor, WorkerListener listener) {

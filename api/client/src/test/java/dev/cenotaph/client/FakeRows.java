@@ -56,6 +56,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   /** Gets, takes and acks, which fail with the refusal if that is not OK. */
   final AtomicInteger reads = new AtomicInteger();
 
+  /** The last of these fails at its 30th piece, and the others at their first. */
+  final AtomicInteger uploadsToBreak = new AtomicInteger();
+
   volatile Status refusal = Status.OK;
   volatile boolean silentReads;
   volatile boolean silentUploads;
@@ -133,8 +136,14 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   @Override
   public StreamObserver<Mutation> upload(StreamObserver<WriteReply> replies) {
     List<Mutation> pieces = new ArrayList<>();
+    int breakAt = uploadsToBreak.get() == 1 ? 30 : 1;
     return observer(
-        pieces::add,
+        piece -> {
+          pieces.add(piece);
+          if (pieces.size() == breakAt && uploadsToBreak.getAndDecrement() > 0) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+        },
         () -> {
           Mutation first = pieces.get(0);
           uploads.add(first);

@@ -3,16 +3,19 @@ package dev.cenotaph.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Row;
+import io.grpc.Status;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
@@ -106,5 +109,42 @@ class ReadsAndBlobsTest {
     byte[] bytes = new byte[length];
     new Random(1).nextBytes(bytes);
     return bytes;
+  }
+
+  @Test
+  void anUploadOnAClosedClientIsNotRetryable() throws Exception {
+    documents.close();
+    assertThat(documents.upload("s", 1, "k", InputStream.nullInputStream()))
+        .isEqualTo(Outcomes.CLOSED);
+  }
+
+  @Test
+  void aCallThatMetABrokenConnectionIsRepeatedButOneThatTheNodeFailedIsNot() {
+    assertThat(PrimarySearch.mayPass(Status.UNKNOWN.withCause(new ClosedChannelException())))
+        .isTrue();
+    assertThat(PrimarySearch.mayPass(Status.INTERNAL.withDescription("The node failed"))).isFalse();
+  }
+
+  @Test
+  void anUploadThatGetsFurtherHasANewDeadline() throws Exception {
+    Duration deadline = Duration.ofSeconds(2);
+    StoreClient impatient =
+        cluster.client(ClientOptions.DEFAULT.withDeadline(deadline)).store("documents");
+    node.uploadsToBreak.set(2);
+    InputStream slow =
+        new ByteArrayInputStream(new byte[40 * UploadValue.PIECE_BYTES]) {
+          private boolean waited;
+
+          @Override
+          public synchronized int read(byte[] into, int offset, int length) {
+            if (node.uploadsToBreak.get() == 1 && !waited && pos > 20 * UploadValue.PIECE_BYTES) {
+              waited = true;
+              Uninterruptibles.sleepUninterruptibly(deadline.plusMillis(100));
+            }
+            return super.read(into, offset, length);
+          }
+        };
+
+    assertThat(impatient.upload("s", 1, "k", slow)).isEqualTo(Outcomes.ACCEPTED);
   }
 }

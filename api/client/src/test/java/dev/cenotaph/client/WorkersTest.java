@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Row;
@@ -15,12 +16,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +169,58 @@ class WorkersTest {
     Workers workers = start(1, this::writeResult);
     await().until(() -> queue.acked.size() == 20);
     workers.close();
+  }
+
+  @Test
+  void aRetriedWriteIsNotPassedByALaterOneToItsRow() {
+    assertThat(acceptedAfterARetry("ledger", ledger, "k", "k")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aRetriedWriteIsNotPassedByAnyLaterOneToAQueue() {
+    assertThat(acceptedAfterARetry("queue", queue, "a", "b")).containsExactly("0", "1");
+  }
+
+  private List<String> acceptedAfterARetry(String store, FakeRows rows, String... keys) {
+    List<String> accepted = new CopyOnWriteArrayList<>();
+    rows.script =
+        write -> {
+          if (rows.writes.size() == 1) {
+            write.turnAway(TurnedAway.Cause.OVERLOADED);
+          } else {
+            accepted.add(write.write().getValue().toStringUtf8());
+            write.accept();
+          }
+        };
+    assertThat(runOneJob(job -> putAll(job, store, keys))).isEqualTo(Job.Result.DONE);
+    return accepted;
+  }
+
+  @Test
+  void aWriteThatMayStillLandKeepsLaterOnesToItsRowUnsent() {
+    ledger.script = write -> write.turnAway(TurnedAway.Cause.OUTCOME_UNKNOWN);
+    assertThat(runOneJob(job -> putAll(job, "ledger", "k", "k"))).isEqualTo(Job.Result.FAILED);
+    assertThat(ledger.writes).allMatch(sent -> sent.write().getValue().toStringUtf8().equals("0"));
+  }
+
+  private CompletableFuture<?> putAll(Job job, String store, String... keys) {
+    return Futures.all(
+        IntStream.range(0, keys.length).boxed().toList(),
+        i -> job.put(client.store(store), keys[i], ByteString.copyFromUtf8("" + i)));
+  }
+
+  @Test
+  void handlersMayBlockEveryThreadOfTheirExecutor() {
+    enqueue(20);
+    ExecutorService threads = Executors.newFixedThreadPool(2);
+    Workers workers =
+        Workers.start(
+            client.store("queue"),
+            new WorkerOptions(2, Duration.ofMinutes(1), threads, new WorkerListener() {}),
+            job -> CompletableFuture.completedFuture(writeResult(job).join()));
+    await().atMost(Duration.ofSeconds(40)).until(() -> queue.acked.size() == 20);
+    workers.close();
+    threads.shutdown();
   }
 
   private Job.Result runOneJob(Workers.Handler handler) {

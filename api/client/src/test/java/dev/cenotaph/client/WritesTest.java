@@ -259,4 +259,20 @@ class WritesTest {
   private static ByteString zeros(int bytes) {
     return ByteString.copyFrom(new byte[bytes]);
   }
+
+  @Test
+  void aCallbackThatThrowsAnErrorCostsNoOtherWriteItsOutcome() {
+    node.staySilent();
+    StoreClient ledger = ledger(OPTIONS);
+    ledger.tryWrite(
+        put("first"),
+        outcome -> {
+          throw new AssertionError("the app's own");
+        });
+    var second = ledger.tryWrite(put("second"));
+
+    ledger.close();
+
+    assertThat(second).isDone();
+  }
 }

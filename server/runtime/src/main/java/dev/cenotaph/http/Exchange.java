@@ -27,6 +27,7 @@ public final class Exchange {
   private final Admission.Pools pools;
   private final ReadAhead request;
   private final WriteBehind response;
+  private final HangUp hangUp;
   private final Executor threads;
   private final Claim handler;
   private final Claim memory;
@@ -50,6 +51,7 @@ public final class Exchange {
     claims = List.of(input, output, handler, memory, sender);
     this.request = new ReadAhead(request, connection, input);
     this.response = new WriteBehind(this.request, response, connection, output);
+    hangUp = new HangUp(request, this.response::closeAfterwards);
     threads = request.getComponents().getExecutor();
     request.setAttribute(ATTRIBUTE, this);
   }
@@ -99,6 +101,14 @@ public final class Exchange {
   /** The server's threads, on which an answer is written. */
   public Executor threads() {
     return threads;
+  }
+
+  /**
+   * Whether the caller has closed its connection, or the call has ended. Any thread may ask once
+   * the body has been read, and it never blocks.
+   */
+  public boolean callerLeft() {
+    return hangUp.happened();
   }
 
   /** The step runs once the answer has left, or cannot. It must be quick. */
@@ -185,6 +195,7 @@ public final class Exchange {
   }
 
   private void end(@Nullable Throwable failure) {
+    hangUp.stopLooking();
     release();
     connection.caughtUp();
     if (failure == null) {

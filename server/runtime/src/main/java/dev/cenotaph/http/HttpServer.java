@@ -59,8 +59,7 @@ public final class HttpServer implements AutoCloseable {
               config.jetty.modifyServer(server -> server.insertHandler(admission));
               Routes routes = new Routes(config.routes, node.grants());
               Problems.install(config, routes);
-              config.routes.get(READY_PATH, context -> readiness(context, node, serving));
-              config.routes.head(READY_PATH, context -> readiness(context, node, serving));
+              routes.open(READY_PATH, context -> readiness(context, node, serving));
               routes.get(
                   "/metrics",
                   context -> context.contentType(PROMETHEUS_TEXT).result(node.meters().scrape()),

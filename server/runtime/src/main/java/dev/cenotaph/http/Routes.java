@@ -56,7 +56,7 @@ public final class Routes {
 
   /** A GET that needs no token, for a page that holds no data. */
   public void open(String path, Handler handler) {
-    routes.get(path, handler);
+    register(HandlerType.GET, path, handler);
   }
 
   /** Says how to answer when a handler, or its future, fails with an exception of this type. */
@@ -89,7 +89,7 @@ public final class Routes {
         Arrays.stream(roles)
             .map(role -> role.name().toLowerCase(Locale.ROOT))
             .collect(Collectors.joining(" or "));
-    routes.addHttpHandler(
+    register(
         method,
         path,
         context -> {
@@ -105,6 +105,14 @@ public final class Routes {
           context.attribute(GRANTS, grants);
           handler.handle(context);
         });
+  }
+
+  /** Left to itself, Javalin answers HEAD with 200 and runs no handler. */
+  private void register(HandlerType method, String path, Handler handler) {
+    routes.addHttpHandler(method, path, handler);
+    if (method.equals(HandlerType.GET)) {
+      routes.head(path, handler);
+    }
   }
 
   private Grant authenticate(Context context) {

@@ -8,6 +8,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -34,6 +37,7 @@ final class WriteBehind extends Response.Wrapper {
   private long queuedBytes;
   private boolean reported;
   private boolean begun;
+  private boolean closes;
   private @Nullable Throwable failure;
 
   WriteBehind(Request request, Response response, ClientConnection connection, Claim buffers) {
@@ -51,6 +55,9 @@ final class WriteBehind extends Response.Wrapper {
       failed = failure;
       copied = queuedBytes + length <= MAX_BYTES;
       if (failed == null) {
+        if (!begun) {
+          frame(last);
+        }
         begun = true;
         queuedBytes += length;
         pieces.add(
@@ -67,6 +74,26 @@ final class WriteBehind extends Response.Wrapper {
     report();
     if (copied) {
       written.succeeded();
+    }
+  }
+
+  /** Has the connection closed after this answer. */
+  synchronized void closeAfterwards() {
+    closes = true;
+  }
+
+  /**
+   * If the caller has sent "Connection: close", Jetty would end an answer of unknown length by
+   * closing, and one that was cut short would look whole.
+   */
+  private void frame(boolean whole) {
+    if (closes) {
+      getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+    }
+    if (!whole
+        && !getHeaders().contains(HttpHeader.CONTENT_LENGTH)
+        && getRequest().getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
+      getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
     }
   }
 

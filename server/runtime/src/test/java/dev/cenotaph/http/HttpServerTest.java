@@ -67,6 +67,7 @@ class HttpServerTest {
         c -> Bodies.write(c, new Listing<>(List.of(Bodies.read(c, Ask.class)), null)),
         Role.OPERATOR);
     routes.put("/small", c -> c.result(Bodies.bytes(c, 4)), Role.OPERATOR);
+    routes.get("/export", Download::requireChunks, Role.OPERATOR);
     routes.get(
         "/later",
         c -> c.future(() -> CompletableFuture.failedFuture(new Problem(409, "no").with("n", 2))),
@@ -258,5 +259,39 @@ class HttpServerTest {
       request.header("Authorization", "Bearer " + token);
     }
     return client.send(request.build(), BodyHandlers.ofString());
+  }
+
+  @Test
+  void anAnswerThatFailsHasNoLastChunkEvenIfTheCallerAskedToClose() throws IOException {
+    assertThat(exchange("GET /broken/20000000 HTTP/1.1", "op"))
+        .startsWith("HTTP/1.1 200")
+        .contains("Transfer-Encoding: chunked")
+        .doesNotEndWith("\r\n0\r\n\r\n");
+    assertThat(exchange("GET /export HTTP/1.0", "op")).contains(" 505 ", "needs HTTP/1.1");
+    assertThat(exchange("GET /export HTTP/1.1", "op")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void headIsJudgedAsGetIs() throws IOException {
+    assertThat(exchange("HEAD /me HTTP/1.1", "none")).startsWith("HTTP/1.1 401");
+    assertThat(exchange("HEAD /later HTTP/1.1", "op")).startsWith("HTTP/1.1 409");
+    assertThat(exchange("HEAD /me HTTP/1.1", "op")).startsWith("HTTP/1.1 200").endsWith("\r\n\r\n");
+    assertThat(exchange("HEAD /export HTTP/1.1", "op")).startsWith("HTTP/1.1 405");
+  }
+
+  /** All that the server sends, less the zeros that fill a body. */
+  private String exchange(String line, String token) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      socket.setSoTimeout(60_000);
+      String head = "%s\r\nHost: a\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(head.formatted(line, token).getBytes(US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), US_ASCII).replace("\0", "");
+    }
+  }
+
+  @Test
+  void aNumberIsNoRole() {
+    assertThatThrownBy(() -> Json.parse("0".getBytes(UTF_8), Role.class))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 }

@@ -175,4 +175,32 @@ public abstract class RowEngineContract extends CustodyContract {
       loop.shutdown();
     }
   }
+
+  @Test
+  void aReadThatMeetsADeleteSeesAllOfItOrNone(@TempDir Path folder) throws Exception {
+    int versions = 300;
+    try (RowEngine engine = open(folder)) {
+      long offset = 0;
+      for (int round = 0; round < 30; round++) {
+        String subject = "s" + round;
+        List<Change> puts = new ArrayList<>();
+        for (int version = 1; version <= versions; version++) {
+          puts.add(Rows.put(++offset, subject, 1, "k", "" + version));
+        }
+        engine.apply(puts);
+        long newest = offset;
+        Change delete = new Change.Delete(++offset, subject, 1, "k", null);
+        var deleted = CompletableFuture.runAsync(() -> Io.run(() -> engine.apply(List.of(delete))));
+        try {
+          while (!deleted.isDone()) {
+            engine
+                .get(subject, "k", Rows.SHOW_ALL)
+                .ifPresent(row -> assertThat(row.offset()).isEqualTo(newest));
+          }
+        } finally {
+          deleted.join();
+        }
+      }
+    }
+  }
 }

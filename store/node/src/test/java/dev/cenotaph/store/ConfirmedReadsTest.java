@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,10 +25,14 @@ class ConfirmedReadsTest {
       // It leads on for over a second, in which these must wait and not answer.
       var read = primary.store().read((rows, filter) -> rows.list("ann", "", 1, filter));
       var take = primary.store().take(1, Duration.ofHours(1), Duration.ZERO, () -> true);
+      var ack = primary.store().ack(List.of(Long.MAX_VALUE));
 
       assertThat(primary.count("ann")).isOne();
       assertThatThrownBy(read::get).hasMessageContaining("It knows of none");
       assertThatThrownBy(take::get).hasMessageContaining("It knows of none");
+      assertThatThrownBy(ack::get)
+          .as("an id that it does not know")
+          .isInstanceOf(ExecutionException.class);
       assertThat(primary.store().primary()).isNull();
     }
   }

@@ -270,4 +270,20 @@ class ResentWritesTest {
     node.store().writer().write(List.of(batch), outcomes);
     return all;
   }
+
+  @Test
+  void aKeyThatWasGivenToAnotherWriteIsTurnedAwayEvenAfterARestart() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    send(keyed("ann", "a", "1", "order-1"));
+    for (int start = 0; start < 2; start++) {
+      assertThat(send(keyed("ann", "a", "2", "order-1"))).containsExactly("INVALID");
+      assertThat(send(keyed("ann", "b", "1", "order-1"))).containsExactly("INVALID");
+      assertThat(send(new Write(0, "ann", 1, "a", null, null, "order-1")))
+          .containsExactly("INVALID");
+      assertThat(send(keyed("ann", "a", "1", "order-1"))).containsExactly("accepted");
+      assertThat(rows()).containsExactly("a=1");
+      node.close();
+      node.serve(NO_TRIMMING);
+    }
+  }
 }

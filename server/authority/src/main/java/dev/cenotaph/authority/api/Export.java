@@ -5,6 +5,7 @@ import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.client.StoreClient;
+import dev.cenotaph.http.Download;
 import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
@@ -49,6 +50,7 @@ final class Export implements Handler {
 
   @Override
   public void handle(Context context) throws Exception {
+    Download.requireChunks(context);
     Exchange.costing(PAGE_BYTES, this::export).handle(context);
   }
 
@@ -66,7 +68,7 @@ final class Export implements Handler {
       Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
       context.contentType("application/x-ndjson");
       if (!before.getErased()) {
-        copyAll(before, new Guarded(context));
+        copyAll(before, Download.to(context));
       }
     } finally {
       running.release();
@@ -182,21 +184,5 @@ final class Export implements Handler {
 
     @Override
     public void close() {}
-  }
-
-  /** The response, which takes no more bytes once the caller's token is revoked. */
-  private static final class Guarded extends FilterOutputStream {
-    private final Context context;
-
-    Guarded(Context context) throws IOException {
-      super(context.res().getOutputStream());
-      this.context = context;
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      Routes.recheck(context);
-      out.write(bytes, offset, length);
-    }
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.Notes;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.http.Download;
 import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.proof.DocumentType;
@@ -51,6 +52,7 @@ final class AuditExport implements Handler {
 
   @Override
   public void handle(Context context) throws Exception {
+    Download.requireChunks(context);
     Exchange.costing(HELD_BYTES, this::export).handle(context);
   }
 
@@ -90,7 +92,7 @@ final class AuditExport implements Handler {
     byte[] signed =
         keys.signer().sign(DocumentType.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
     context.contentType("application/x-ndjson");
-    OutputStream out = context.res().getOutputStream();
+    OutputStream out = Download.to(context);
     writeLine(signed, out);
     try (ParallelRenderer pieces = new ParallelRenderer(out)) {
       for (Checkpoint at = start; at.getNumber() < end.checkpoint(); ) {

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.appendlog;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
@@ -15,9 +16,11 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.StampedLock;
 
 /**
  * A segmented append log. Listings are in the order of offsets, and a cursor is an offset in
@@ -31,6 +34,9 @@ public final class AppendLogEngine implements RowEngine {
 
   private final SegmentFolder segments;
   private final LogSweeper sweeper;
+
+  /** Held while a delete marks several records, of which a reader must see all or none. */
+  private final StampedLock deleting = new StampedLock();
 
   public AppendLogEngine(Path folder) throws IOException {
     this(folder, SEGMENT_ROWS);
@@ -93,22 +99,39 @@ public final class AppendLogEngine implements RowEngine {
 
   @Override
   public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
-    return segments.reading(() -> find(subject, key, filter));
+    return betweenDeletes(() -> find(subject, key, filter));
   }
 
   @Override
   public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return segments.reading(() -> pageOf(subject, cursor, limit, filter));
+    return betweenDeletes(() -> pageOf(subject, cursor, limit, filter));
   }
 
   @Override
   public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
-    return segments.reading(() -> pageOfAll(cursor, limit, filter));
+    return betweenDeletes(() -> pageOfAll(cursor, limit, filter));
   }
 
   @Override
   public void close() throws IOException {
     segments.close();
+  }
+
+  /** Only a read that has met a delete takes the lock, and so can hold up the next one. */
+  private <T> T betweenDeletes(Io.Call<T> read) throws IOException {
+    long stamp = deleting.tryOptimisticRead();
+    if (stamp != 0) {
+      T result = segments.reading(read);
+      if (deleting.validate(stamp)) {
+        return result;
+      }
+    }
+    stamp = deleting.readLock();
+    try {
+      return segments.reading(read);
+    } finally {
+      deleting.unlockRead(stamp);
+    }
   }
 
   private Optional<StoredRow> find(String subject, String key, ReadFilter filter)
@@ -201,16 +224,27 @@ public final class AppendLogEngine implements RowEngine {
   private void delete(Change.Delete delete) throws IOException {
     segments.publish();
     SubjectRecords records = new SubjectRecords(delete.subject());
+    List<Runnable> marks = new ArrayList<>();
     for (Segment segment : segments.all()) {
       records.visitKey(
           segment,
           delete.key(),
           (record, place) -> {
             if (record.offset() < delete.offset()) {
-              segment.setRemoved(place, true);
+              marks.add(() -> segment.setRemoved(place, true));
             }
             return true;
           });
+    }
+    if (marks.size() <= 1) {
+      marks.forEach(Runnable::run);
+      return;
+    }
+    long stamp = deleting.writeLock();
+    try {
+      marks.forEach(Runnable::run);
+    } finally {
+      deleting.unlockWrite(stamp);
     }
   }
 

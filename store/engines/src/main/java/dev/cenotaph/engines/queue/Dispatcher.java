@@ -95,6 +95,9 @@ final class Dispatcher {
       }
     }
     batch.write();
+    if (!changes.isEmpty()) {
+      tables.keys().written(changes.get(changes.size() - 1).offset());
+    }
     raiseFloorIfDue();
   }
 
@@ -137,7 +140,8 @@ final class Dispatcher {
     }
     batch.write();
     for (StoredRow job : request.taken().rows()) {
-      leases.add(new Leases.Lease(job.offset(), request.endNanos(), job.subject()));
+      leases.add(
+          new Leases.Lease(job.offset(), request.endNanos(), job.subject(), job.deliveries()));
     }
     raiseFloorIfDue();
   }
@@ -166,7 +170,7 @@ final class Dispatcher {
       }
       Job job = tables.job(ended.jobId());
       if (job != null) {
-        deliver(job, request);
+        deliver(job, ended.deliveries(), request);
       }
     }
   }
@@ -175,7 +179,7 @@ final class Dispatcher {
     try (Scanner records = tables.records().inOrder()) {
       boolean more = records.seek(EVERY_KEY, JobTables.idKey(cursor));
       for (; more && hasRoom(request); more = records.next()) {
-        deliver(Job.decode(JobTables.id(records.key()), records.value()), request);
+        deliver(Job.decode(JobTables.id(records.key()), records.value()), 0, request);
       }
       cursor = more ? JobTables.id(records.key()) : NONE_WAITING;
     }
@@ -189,20 +193,22 @@ final class Dispatcher {
   }
 
   /** A job that the filter hides is erased for good, and is left for the sweep. */
-  private void deliver(Job job, Request request) throws IOException, RocksDBException {
+  private void deliver(Job job, int before, Request request) throws IOException, RocksDBException {
     StoredRow row = counted(job).row();
     if (job.dead()
         || leases.holds(job.id())
         || !request.filter().shows(row.subject(), row.generation())) {
       return;
     }
-    if (row.deliveries() >= QueueEngine.MAX_DELIVERIES) {
+    if (before >= QueueEngine.MAX_DELIVERIES) {
       exhausted.add(job.id());
-      leases.add(new Leases.Lease(job.id(), request.nowNanos() + EXHAUSTED_NANOS, row.subject()));
+      leases.add(
+          new Leases.Lease(job.id(), request.nowNanos() + EXHAUSTED_NANOS, row.subject(), before));
       return;
     }
-    Job delivered = job.withDeliveries(row.deliveries() + 1);
-    if (row.deliveries() > 0) {
+    Job delivered = job.withDeliveries(before + 1);
+    // The saved count is only for listings.
+    if (before > 0 || row.deliveries() > 1) {
       save(delivered);
     }
     deliveredThrough = Math.max(deliveredThrough, job.id());
@@ -254,6 +260,7 @@ final class Dispatcher {
 
   private void delete(Change.Delete delete) throws RocksDBException {
     batch.write();
+    tables.keys().written(delete.offset());
     tables
         .keys()
         .visit(

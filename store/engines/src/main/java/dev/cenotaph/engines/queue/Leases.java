@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The jobs that are taken, and until when. */
 final class Leases {
-  /** One taken job. The subject is kept here so that an acknowledgement need not read the job. */
-  record Lease(long jobId, long endNanos, String subject) {}
+  /**
+   * One taken job. The subject is kept here so that an acknowledgement need not read the job.
+   *
+   * @param deliveries since this copy began to lead
+   */
+  record Lease(long jobId, long endNanos, String subject, int deliveries) {}
 
   private final Map<Long, Lease> byJob = new HashMap<>();
   private final NavigableSet<Lease> byEnd =

@@ -2,7 +2,9 @@ package dev.cenotaph.engines.repeats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.cenotaph.engines.Value;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A caller's name for one write, as 128 bits of a SHA-256 that also covers the subject and
  * generation. A hash still confirms a guess, so it is kept with those two, and purged with their
  * rows.
+ *
+ * <p>{@link #of} gives the name alone. {@link #forWrite} mixes the write into the low half, so the
+ * same name for another write has the same high half and a different low one.
  */
 public record IdempotencyKey(String subject, long generation, long high, long low) {
   private static final int MAX_CHARS = 128;
@@ -19,6 +24,15 @@ public record IdempotencyKey(String subject, long generation, long high, long lo
     String named = subject + "\n" + generation + "\n" + text;
     ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashString(named, UTF_8).asBytes());
     return new IdempotencyKey(subject, generation, hash.getLong(), hash.getLong());
+  }
+
+  /** This name, given to a put or (with no value) a delete. */
+  public IdempotencyKey forWrite(String row, @Nullable Value value) {
+    Hasher write = Hashing.sha256().newHasher().putString(row + "\n", UTF_8);
+    if (value != null) {
+      write.putLong(value.size()).putInt(value.checksum());
+    }
+    return new IdempotencyKey(subject, generation, high, low ^ write.hash().asLong());
   }
 
   /** Why the text cannot be a key, or null if it can. */

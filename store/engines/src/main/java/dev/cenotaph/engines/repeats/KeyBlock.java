@@ -46,6 +46,15 @@ final class KeyBlock {
     return slots[slotOf(key.high(), key.low())] != 0;
   }
 
+  /** Whether some write has this key's name. All that do lie before the first empty slot. */
+  boolean containsName(IdempotencyKey key) {
+    int slot = (int) key.high() & (SLOTS - 1);
+    while (slots[slot] != 0 && word(slots[slot] - 1, HIGH) != key.high()) {
+      slot = (slot + 1) & (SLOTS - 1);
+    }
+    return slots[slot] != 0;
+  }
+
   /** The key must be new to the block. */
   void add(IdempotencyKey key) {
     byte[] subject = key.subject().getBytes(UTF_8);

@@ -33,6 +33,10 @@ final class RecentKeys {
     return false;
   }
 
+  boolean containsName(IdempotencyKey key) {
+    return oldestFirst.stream().anyMatch(block -> block.containsName(key));
+  }
+
   void add(IdempotencyKey key) {
     if (contains(key)) {
       return;

@@ -38,8 +38,8 @@ public final class StoredWrites {
   }
 
   public Verdict judge(Stamp stamp) {
-    if (stamp.key() != null && keys.contains(stamp.key())) {
-      return Verdict.STORED;
+    if (stamp.key() != null && keys.containsName(stamp.key())) {
+      return keys.contains(stamp.key()) ? Verdict.STORED : Verdict.KEY_REUSED;
     }
     Sender sender = stamp.sender();
     return sender == null ? Verdict.NEW : senders.judge(sender, stamp.id());

@@ -15,7 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class QueueEngineTest extends RowEngineContract {
@@ -152,7 +156,7 @@ class QueueEngineTest extends RowEngineContract {
   }
 
   @Test
-  void restartRedeliversTakenJobsWithTheirCountsAndReplaysAcknowledgements() throws IOException {
+  void restartRedeliversTakenJobsWithFreshCountsAndReplaysAcknowledgements() throws IOException {
     try (QueueEngine queue = open(data)) {
       enqueue(queue, "ann", 1, 2, 3);
       take(queue, 2);
@@ -163,7 +167,7 @@ class QueueEngineTest extends RowEngineContract {
 
       assertThat(queue.take(10, VISIBILITY, SHOW_ALL))
           .extracting(StoredRow::offset, StoredRow::deliveries)
-          .containsExactly(tuple(1L, 2), tuple(3L, 1));
+          .containsExactly(tuple(1L, 1), tuple(3L, 1));
       assertThat(queue.verifier().count(everyRowOf("bo"))).containsExactly(0);
     }
   }
@@ -225,6 +229,45 @@ class QueueEngineTest extends RowEngineContract {
       assertThat(take(queue, 10)).containsExactly(1L, 3L, 5L);
       assertThat(take(queue, 10)).isEmpty();
     }
+  }
+
+  @Test
+  void takeoversMakeNoDeadLetter() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1);
+      for (int i = 0; i <= QueueEngine.MAX_DELIVERIES; i++) {
+        queue.lead(id -> id);
+        assertThat(queue.take(1, VISIBILITY, SHOW_ALL))
+            .extracting(StoredRow::deliveries)
+            .containsExactly(1);
+      }
+    }
+  }
+
+  /** This takes seconds, unless each delete passes every tombstone. */
+  @Test
+  @Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deletesPassASubjectsFinishedJobsOnlyOnce() throws IOException {
+    long jobs = 100_000;
+    try (QueueEngine queue = open(data)) {
+      queue.apply(changes(1, jobs, id -> put(id, "ann", 1, "k" + id, "")));
+      queue.apply(changes(jobs + 2, 2 * jobs, at -> new Change.Ack(at, at - jobs)));
+      queue.apply(
+          changes(
+              2 * jobs + 1,
+              3 * jobs,
+              at ->
+                  at % 2 == 1
+                      ? put(at, "ann", 1, "k" + at, "")
+                      : new Change.Delete(at, "ann", 1, "k" + (at - 1), null)));
+
+      assertThat(take(queue, 10)).containsExactly(1L);
+      assertThat(queue.get("ann", "k1", SHOW_ALL)).isPresent();
+    }
+  }
+
+  private static List<Change> changes(long first, long last, LongFunction<Change> change) {
+    return LongStream.rangeClosed(first, last).mapToObj(change).toList();
   }
 
   private void exhaust(QueueEngine queue) throws IOException {

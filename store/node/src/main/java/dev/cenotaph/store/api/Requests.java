@@ -91,7 +91,7 @@ record Requests(Router router, MeterRegistry meters) {
     Map<Store, List<Integer>> places = new HashMap<>();
     for (int i = 0; i < subjects.size(); i++) {
       String subject = Ids.subject(subjects.get(i));
-      Store copy = shard == null ? router.holding(subject) : router.byShard(shard);
+      Store copy = shard == null ? router.bySubject(subject) : router.byShard(shard);
       places.computeIfAbsent(copy, any -> new ArrayList<>()).add(i);
     }
     long[] counts = new long[subjects.size()];

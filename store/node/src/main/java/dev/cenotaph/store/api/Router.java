@@ -54,7 +54,7 @@ record Router(NodeCopies node) {
     return node.replicated() && (copy == null || !copy.leads()) ? misdirection(shard) : null;
   }
 
-  /** The node of a store with one copy takes any subject, to count its rows or turn it away. */
+  /** The node of a store with one copy takes an upload for any subject, to turn it away. */
   Store holding(String subject) {
     return node.replicated() ? bySubject(subject) : node.copies().get(0);
   }

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Download;
 import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
@@ -99,7 +100,7 @@ final class StoreRoutes {
                 .header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff")
                 .header(WriteRoutes.GENERATION, Long.toString(open.row().generation()));
             call.res().setContentLengthLong(open.row().value().size());
-            open.value().transferTo(call.res().getOutputStream());
+            open.value().transferTo(Download.to(call));
           }
         });
   }
@@ -119,12 +120,17 @@ final class StoreRoutes {
       throw new IllegalArgumentException("\"max\" must be at least 1");
     }
     Duration visibility = seconds(take.visibilityS(), Requests.DEFAULT_VISIBILITY);
-    BoundedReads.Jobs from = onLedShards(call) ? led::take : requests.queue(shard(call))::take;
+    BoundedReads.Jobs queue = onLedShards(call) ? led::take : requests.queue(shard(call))::take;
+    Exchange exchange = Exchange.of(call);
+    // A job that went to a closed connection would be hidden, and count as delivered.
+    BoundedReads.Jobs from =
+        (most, hidden, wait, hasRoom) ->
+            queue.take(most, hidden, wait, () -> !exchange.callerLeft() && hasRoom.getAsBoolean());
     AsyncReply.answer(
         call,
         reads.take(
-            Exchange.of(call).memory(),
-            Exchange.of(call).sender(),
+            exchange.memory(),
+            exchange.sender(),
             requests.take(from, max, visibility, seconds(take.waitS(), Duration.ZERO))),
         jobs -> {
           Routes.recheck(call);

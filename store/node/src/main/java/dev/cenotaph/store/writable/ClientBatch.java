@@ -40,6 +40,13 @@ public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, 
           TurnedAway.Cause.OUTCOME_UNKNOWN,
           "The shard has stored later writes of this sender, or no longer knows of this one");
     }
+    if (!sorted.reusingKeys().isEmpty()) {
+      answers.turnAway(
+          sorted.reusingKeys(),
+          TurnedAway.Cause.INVALID,
+          "This idempotency key was given to a write with another row or value, so nothing was"
+              + " stored. Give each write a key of its own");
+    }
     if (sorted.writes().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class Repeats {
   /** A batch's writes, less those that must not be logged, with a stamp or null for each. */
   record Sorted(
-      List<Write> writes, List<@Nullable Stamp> stamps, BitSet repeated, List<Write> tooLate) {}
+      List<Write> writes,
+      List<@Nullable Stamp> stamps,
+      BitSet repeated,
+      List<Write> tooLate,
+      List<Write> reusingKeys) {}
 
   private final Supplier<StoredWrites> logged;
 
@@ -40,13 +44,22 @@ public final class Repeats {
   Sorted sort(List<Write> admitted) {
     int size = admitted.size();
     var sorted =
-        new Sorted(new ArrayList<>(size), new ArrayList<>(size), new BitSet(), new ArrayList<>());
+        new Sorted(
+            new ArrayList<>(size),
+            new ArrayList<>(size),
+            new BitSet(),
+            new ArrayList<>(),
+            new ArrayList<>());
     StoredWrites table = logged.get();
     Write previous = null;
     for (Write write : admitted) {
       Stamp stamp = stampOf(write, previous);
       if (stamp != null) {
-        Verdict verdict = table.judge(stamp);
+        Verdict verdict = judge(table, stamp, write);
+        if (verdict == Verdict.KEY_REUSED) {
+          sorted.reusingKeys().add(write);
+          continue;
+        }
         if (verdict == Verdict.FORGOTTEN || verdict == Verdict.OVERTAKEN) {
           sorted.tooLate().add(write);
           continue;
@@ -67,10 +80,24 @@ public final class Repeats {
     return sorted;
   }
 
-  private static @Nullable Stamp stampOf(Write write, @Nullable Write previous) {
+  /**
+   * Release 0.2.0 stored a key's name alone, so any write under such a name counts as its repeat.
+   */
+  private static Verdict judge(StoredWrites table, Stamp stamp, Write write) {
+    Verdict verdict = table.judge(stamp);
+    return verdict == Verdict.KEY_REUSED
+        ? table.judge(new Stamp(null, 0, false, nameOf(write)))
+        : verdict;
+  }
+
+  private static @Nullable IdempotencyKey nameOf(Write write) {
     String text = write.idempotencyKey();
-    IdempotencyKey key =
-        text == null ? null : IdempotencyKey.of(write.subject(), write.generation(), text);
+    return text == null ? null : IdempotencyKey.of(write.subject(), write.generation(), text);
+  }
+
+  private static @Nullable Stamp stampOf(Write write, @Nullable Write previous) {
+    IdempotencyKey name = nameOf(write);
+    IdempotencyKey key = name == null ? null : name.forWrite(write.key(), write.value());
     if (write.sender() == null) {
       return key == null ? null : new Stamp(null, 0, false, key);
     }

@@ -116,7 +116,14 @@ public final class WritableCopy implements NodeRole {
     return log == null || writer == null || !now.store().opened()
         ? CompletableFuture.failedFuture(
             new GateClosedException(GateClosedException.Kind.QUARANTINED, whyOut(now)))
-        : now.acks().log(jobIds, log, writer);
+        : now.acks().log(jobIds, log, writer).thenCompose(this::onceConfirmed);
+  }
+
+  /** A primary that has been replaced does not know the jobs that its successor has handed out. */
+  private CompletableFuture<List<Long>> onceConfirmed(List<Long> unknownIds) {
+    return unknownIds.isEmpty()
+        ? CompletableFuture.completedFuture(unknownIds)
+        : confirmPrimary().thenApply(leads -> unknownIds);
   }
 
   private static String whyOut(CopyIncarnation now) {

@@ -43,6 +43,7 @@ final class ScriptedStore implements Store {
   volatile Function<Write, Rejection> verdict = write -> null;
   volatile boolean leads = true;
   volatile RuntimeException readFailure;
+  volatile Runnable beforeRead = () -> {};
   volatile Runnable afterRead = () -> {};
 
   private final StoreSpec spec;
@@ -128,6 +129,7 @@ final class ScriptedStore implements Store {
           if (readFailure != null) {
             throw readFailure;
           }
+          beforeRead.run();
           T result = Io.call(() -> query.run(engine, SHOW_ALL));
           afterRead.run();
           return result;

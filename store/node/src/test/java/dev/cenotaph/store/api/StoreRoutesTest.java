@@ -13,6 +13,7 @@ import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
@@ -28,8 +29,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -195,6 +198,23 @@ class StoreRoutesTest {
   }
 
   @Test
+  void aTakerThatHasClosedItsConnectionIsHandedNoJob() throws Exception {
+    start(StoreKind.QUEUE);
+    put(ROWS + "/k", "work");
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    node.store.beforeRead = closed::join;
+    try (Socket socket = new Socket(URI.create(url("")).getHost(), node.http.port())) {
+      String take = "POST /v1/jobs/take HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer WRITER\r\n";
+      socket.getOutputStream().write((take + "Content-Length: 2\r\n\r\n{}").getBytes(UTF_8));
+      socket.shutdownOutput();
+      closed.complete(null);
+      assertThat(socket.getInputStream().readAllBytes()).asString().contains("\"items\":[]");
+    }
+
+    assertThat(json(take("{}")).at("/items/0/deliveries").asInt()).isOne();
+  }
+
+  @Test
   void searchesOnlyASearchStore() throws Exception {
     start(StoreKind.SEARCH);
     put(ROWS + "/a", "late invoice");
@@ -210,11 +230,17 @@ class StoreRoutesTest {
   void readThatCannotBeAnsweredHereOrNowIsNeverAnEmptyList() throws Exception {
     node = new ApiFixture(folder, StoreKind.KEY_VALUE, 2);
     assertThat(call("GET", "/v1/subjects/a/rows", WRITER).statusCode()).isEqualTo(421);
+    assertThat(call("GET", "/v1/subjects/a/count", OPERATOR).statusCode()).isEqualTo(421);
     assertThat(call("GET", "/v1/rows?cursor=!", WRITER).statusCode()).isEqualTo(400);
 
     node.store.readFailure = new GateClosedException(GateClosedException.Kind.QUARANTINED, "no");
     assertThat(call("GET", "/v1/rows", WRITER).statusCode()).isEqualTo(503);
-    assertThat(call("GET", "/v1/subjects/a/count", OPERATOR).statusCode()).isEqualTo(503);
+    String own =
+        Stream.iterate("b", id -> id + "b")
+            .filter(id -> new ShardMap(2).shardOf(id) == 0)
+            .findFirst()
+            .orElseThrow();
+    assertThat(call("GET", "/v1/subjects/" + own + "/count", OPERATOR).statusCode()).isEqualTo(503);
     node.store.readFailure = new GateClosedException(GateClosedException.Kind.OVERLOADED, "no");
     assertThat(call("GET", "/v1/rows", WRITER).statusCode()).isEqualTo(429);
   }

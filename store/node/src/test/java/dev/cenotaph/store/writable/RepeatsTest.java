@@ -1,0 +1,25 @@
+package dev.cenotaph.store.writable;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.repeats.IdempotencyKey;
+import dev.cenotaph.engines.repeats.Stamp;
+import dev.cenotaph.engines.repeats.StoredWrites;
+import dev.cenotaph.store.Write;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RepeatsTest {
+  @Test
+  void aKeyThatAnOlderReleaseStoredStillMarksARepeat() {
+    StoredWrites table = new StoredWrites(StoredWrites.Bounds.DEFAULT);
+    table.add(new Stamp(null, 0, false, IdempotencyKey.of("ann", 1, "order-1")));
+
+    Repeats.Sorted sorted =
+        new Repeats(() -> table)
+            .sort(List.of(new Write(0, "ann", 1, "a", Value.EMPTY, null, "order-1")));
+
+    assertThat(sorted.repeated().get(0)).isTrue();
+  }
+}
