@@ -80,6 +80,7 @@ paths:
       tags: [authority]
       summary: "Erase a subject; asking again gives the same erasure"
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -140,6 +141,7 @@ paths:
       tags: [authority]
       summary: "Erase up to 10,000 subjects; if one id is bad, none is erased"
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -217,7 +219,7 @@ paths:
       tags: [authority]
       summary: Cancel a held request
       security: [{token: [operator]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
         "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
@@ -228,7 +230,7 @@ paths:
       tags: [authority]
       summary: Retry the pending stores now
       security: [{token: [operator]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "202":
           description: Asked
@@ -248,7 +250,7 @@ paths:
       tags: [authority]
       summary: Declare that a store's rows under another spelling of the id are someone else's
       security: [{token: [operator]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -296,7 +298,7 @@ paths:
       tags: [authority]
       summary: Make an erased subject live under a new generation
       security: [{token: [operator]}]
-      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}, {$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: false
         content:
@@ -366,6 +368,7 @@ paths:
       summary: Have every store count an erased subject again
       security: [{token: [operator]}]
       parameters:
+        - {$ref: "#/components/parameters/CallKey"}
         - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: wait_s, in: query, schema: {type: integer}}
       responses:
@@ -419,7 +422,7 @@ paths:
       tags: [authority]
       summary: Purge erased bytes now
       security: [{token: [operator]}]
-      parameters: [{name: store, in: query, schema: {type: string}}]
+      parameters: [{name: store, in: query, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "202":
           description: Asked
@@ -438,6 +441,7 @@ paths:
       tags: [authority]
       summary: Place a legal hold
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -504,6 +508,7 @@ paths:
       tags: [authority]
       summary: "After a recovery, say that the holds are right, so that erasures can go on"
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/HoldCounts"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -513,7 +518,7 @@ paths:
       tags: [authority]
       summary: "Lift a hold; lifting the last starts a waiting erasure"
       security: [{token: [operator]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -561,6 +566,7 @@ paths:
       tags: [authority]
       summary: "Create a token, whose text is shown once"
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -585,7 +591,7 @@ paths:
       tags: [authority]
       summary: Revoke a token
       security: [{token: [operator]}]
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
         "409": {$ref: "#/components/responses/Problem", description: It is the last operator}
@@ -614,6 +620,7 @@ paths:
       tags: [authority]
       summary: "Register a store, as \"cenotaph store add\" does"
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/StoreJoin"}}}
@@ -673,7 +680,7 @@ paths:
         The nodes that the store already has keep their addresses and tokens. Each new copy is audited, and joins the
         in-sync set once it has caught up. Repeating the call changes nothing; another layout or other tokens are a 409.
       security: [{token: [operator]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/StoreJoin"}}}
@@ -696,7 +703,7 @@ paths:
       tags: [authority]
       summary: Pause a store's sweeps
       security: [{token: [operator]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -706,7 +713,7 @@ paths:
       tags: [authority]
       summary: Resume a store's sweeps
       security: [{token: [operator]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -716,7 +723,7 @@ paths:
       tags: [authority]
       summary: Retry a store's failing subjects now
       security: [{token: [operator]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -726,7 +733,7 @@ paths:
       tags: [authority]
       summary: "Limit a store's sweeps; null lifts the limit"
       security: [{token: [operator]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -746,7 +753,7 @@ paths:
       tags: [authority]
       summary: "Retire a store for good; this is no confirmation"
       security: [{token: [operator]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -766,7 +773,7 @@ paths:
       tags: [authority]
       summary: "Stop waiting for a store node's copies; this is no confirmation, and is refused for a shard's last copy"
       security: [{token: [operator]}]
-      parameters: [{name: node, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: node, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       requestBody:
         required: true
         content:
@@ -891,6 +898,7 @@ paths:
       tags: [authority]
       summary: Sign with a new key from now on
       security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
       responses:
         "200":
           description: Done
@@ -1251,6 +1259,11 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 components:
   parameters:
+    CallKey:
+      name: Idempotency-Key
+      in: header
+      description: "The same in every sending of one request, to any authority node. The request then takes effect at most once, and each sending gets the first one's outcome. With another request or token it names another call."
+      schema: {type: string, pattern: "^[!-~]{1,128}$"}
     Shard:
       name: shard
       in: query

@@ -1,5 +1,8 @@
 const TOKEN_KEY = "cenotaph.token";
 const TIMEOUT_MS = 60_000;
+const REPEAT_MS = 600_000;
+/** Calls that have a body and change nothing. */
+const READS = /^\/v1\/(csv|previews)\b/;
 
 /** The token lasts as long as the tab, and is only ever sent as a header. */
 export const session = {
@@ -17,11 +20,28 @@ export class ApiError extends Error {
   }
 }
 
+/** The last change, if its outcome is unknown. Asking for it again is the same call. */
+let unanswered = null;
+
+function callOf(path, text) {
+  const again =
+    unanswered?.path === path && unanswered.text === text && Date.now() < unanswered.until;
+  if (again) return unanswered;
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  return { path, text, key, until: Date.now() + REPEAT_MS };
+}
+
 export async function request(method, path, body) {
+  const text = body === undefined || body instanceof Blob ? body : JSON.stringify(body);
+  const call = method === "POST" && !READS.test(path) ? callOf(path, text) : null;
+  if (call) unanswered = call;
   const response = await fetch(path, {
     method,
-    headers: { Authorization: `Bearer ${session.token()}` },
-    body: body === undefined || body instanceof Blob ? body : JSON.stringify(body),
+    headers: {
+      Authorization: `Bearer ${session.token()}`,
+      ...(call && { "Idempotency-Key": call.key }),
+    },
+    body: text,
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
   }).catch(() => {
@@ -29,6 +49,7 @@ export async function request(method, path, body) {
       detail: "This authority node did not answer. The others serve the same console.",
     });
   });
+  if (unanswered === call && response.status < 500) unanswered = null;
   if (response.ok) return response;
   if (response.status === 401) dispatchEvent(new Event("token-refused"));
   throw new ApiError(

@@ -13,9 +13,11 @@ import dev.cenotaph.protocol.v1.ErasureRequest;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.RefusalsRequest;
+import dev.cenotaph.protocol.v1.RevisionRequest;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.protocol.v1.SubjectRequest;
 import dev.cenotaph.protocol.v1.SubjectState;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Futures complete on a network thread, and fail with a {@link io.grpc.StatusRuntimeException}.
  * An erasure of a subject under a legal hold fails with a {@link HeldException}. After UNAVAILABLE
- * the outcome is unknown and asking again is safe. Every change is sent with an expected
- * generation, even if the caller names none, so that a copy delayed on a paused node cannot erase a
- * subject that has been reopened since.
+ * the outcome is unknown and asking again is safe. A change takes effect at most once, and a copy
+ * that is delayed on a paused node does nothing once the same change has had an answer.
  */
 public final class AuthorityClient {
   /** Pass this as the expected generation to accept whichever generation the subject has now. */
@@ -49,6 +51,9 @@ public final class AuthorityClient {
   private final NodeGroup nodes;
   private final Completions completions;
   private final Completions settlements;
+
+  /** The authority's revision when this client last asked, which it does only when it must. */
+  private volatile long seenRevision;
 
   AuthorityClient(NodeGroup nodes) {
     this.nodes = nodes;
@@ -126,8 +131,12 @@ public final class AuthorityClient {
     if (expectedGeneration == ANY_GENERATION) {
       return reopen(subject);
     }
-    return nodes
-        .call(ErasuresGrpc.getReopenMethod(), change(subject, expectedGeneration), Duration.ZERO)
+    SubjectChange.Builder request =
+        change(subject, expectedGeneration).toBuilder().setCallId(newCallId());
+    return decide(
+            ErasuresGrpc.getReopenMethod(),
+            seen -> request.setSeenRevision(seen).build(),
+            Duration.ZERO)
         .exceptionallyCompose(failure -> alreadyReopened(subject, expectedGeneration, failure));
   }
 
@@ -211,14 +220,40 @@ public final class AuthorityClient {
 
   private CompletableFuture<List<EraseResult>> send(
       EraseRequest terms, List<SubjectChange> changes) {
-    EraseRequest request =
-        terms.toBuilder()
-            .addAllSubjects(changes)
-            .setCallId(ThreadLocalRandom.current().nextLong())
-            .build();
-    return nodes
-        .call(ErasuresGrpc.getEraseMethod(), request, TIME_PER_SUBJECT.multipliedBy(changes.size()))
+    EraseRequest.Builder request = terms.toBuilder().addAllSubjects(changes).setCallId(newCallId());
+    return decide(
+            ErasuresGrpc.getEraseMethod(),
+            seen -> request.setSeenRevision(seen).build(),
+            TIME_PER_SUBJECT.multipliedBy(changes.size()))
         .thenApply(EraseReply::getResultsList);
+  }
+
+  /**
+   * Sends a change with the revision last seen, and again with a newer one if its subjects have
+   * been dealt with since. No node may do that for us, as it cannot know that we still wait.
+   */
+  private <Q, R> CompletableFuture<R> decide(
+      MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration expected) {
+    return nodes
+        .call(method, request.apply(seenRevision), expected)
+        .exceptionallyCompose(
+            failure ->
+                Status.fromThrowable(failure).getCode() == Status.Code.ABORTED
+                    ? catchUp().thenCompose(seen -> decide(method, request, expected))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> catchUp() {
+    return nodes
+        .call(
+            ErasuresGrpc.getGetRevisionMethod(),
+            RevisionRequest.getDefaultInstance(),
+            Duration.ZERO)
+        .thenAccept(reply -> seenRevision = reply.getRevision());
+  }
+
+  private static long newCallId() {
+    return ThreadLocalRandom.current().nextLong() | 1;
   }
 
   /**

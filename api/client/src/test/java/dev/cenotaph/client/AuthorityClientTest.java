@@ -14,6 +14,8 @@ import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.RefusalsRequest;
+import dev.cenotaph.protocol.v1.RevisionReply;
+import dev.cenotaph.protocol.v1.RevisionRequest;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.protocol.v1.SubjectRequest;
 import dev.cenotaph.protocol.v1.SubjectState;
@@ -46,6 +48,8 @@ class AuthorityClientTest {
   private final Set<Long> complete = ConcurrentHashMap.newKeySet();
   private final AtomicInteger awaitCalls = new AtomicInteger();
   private final List<Member> members = List.of(new Member(), new Member(), new Member());
+  private final Queue<SubjectChange> reopenings = new ConcurrentLinkedQueue<>();
+  private volatile long revision;
   private AuthorityClient authority;
 
   @BeforeEach
@@ -81,6 +85,22 @@ class AuthorityClientTest {
     assertThat(members.get(0).held.remove().get()).isInstanceOf(EraseReply.class);
 
     assertThat(generations).containsEntry("ann", 3L);
+  }
+
+  @Test
+  void everySendingOfAChangeNamesOneCallAndOnlyTheClientRaisesItsRevision() throws Exception {
+    generations.put("ann", 2L);
+    revision = 7;
+    members.get(0).paused = true;
+
+    assertThat(authority.reopen("ann", 2).get().getGeneration()).isEqualTo(3);
+
+    assertThat(reopenings).allMatch(SubjectChange::hasSeenRevision);
+    assertThat(reopenings).extracting(SubjectChange::getSeenRevision).containsOnly(0L, 7L);
+    assertThat(reopenings)
+        .extracting(SubjectChange::getCallId)
+        .doesNotContain(0L)
+        .containsOnly(reopenings.element().getCallId());
   }
 
   @Test
@@ -165,7 +185,17 @@ class AuthorityClientTest {
     }
 
     @Override
+    public void getRevision(RevisionRequest request, StreamObserver<RevisionReply> replies) {
+      serve(replies, () -> RevisionReply.newBuilder().setRevision(revision).build());
+    }
+
+    @Override
     public void reopen(SubjectChange change, StreamObserver<SubjectState> replies) {
+      reopenings.add(change);
+      if (!paused && change.getSeenRevision() < revision) {
+        replies.onError(Status.ABORTED.asException());
+        return;
+      }
       serve(
           replies,
           () -> {

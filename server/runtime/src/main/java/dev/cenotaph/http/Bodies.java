@@ -63,6 +63,13 @@ public final class Bodies {
     throw new Problem(413, "The body may have at most " + maxBytes + " bytes");
   }
 
+  /** Reads whatever the route has left of the body. */
+  public static void discard(Context context) throws IOException {
+    if (!context.req().getInputStream().isFinished()) {
+      bytes(context, Capacity.SMALL_BYTES);
+    }
+  }
+
   /** Blocks until the call may hold this many bytes of a long body. */
   public static void awaitRoom(Context context, long bytes) {
     try {

@@ -61,6 +61,7 @@ class RightsTest {
           Erasures/AwaitSettled: operator auditor
           Erasures/Erase: operator
           Erasures/GetErasure: operator auditor
+          Erasures/GetRevision: operator
           Erasures/GetSubject: operator auditor writer other-writer
           Erasures/ListRefusals: operator auditor
           Erasures/Reopen: operator

@@ -4,6 +4,7 @@ import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.RevokedException;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
@@ -32,6 +33,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
   public void accept(Routes routes) {
     routes.explain(UnavailableException.class, e -> new Problem(503, e.getMessage()));
     routes.explain(ConflictException.class, e -> new Problem(409, e.getMessage()));
+    routes.explain(RevokedException.class, e -> new Problem(401, e.getMessage()));
     RegisteredStores stores = new RegisteredStores(authority, directory);
     new ErasureRoutes(authority).addTo(routes);
     new SubjectRoutes(authority).addTo(routes);

@@ -6,9 +6,14 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.Requester;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Exchange;
+import dev.cenotaph.http.HangUps;
 import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
@@ -17,10 +22,12 @@ import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +39,8 @@ public final class Calls {
   /** Roughly what an erasure with a dozen stores occupies, as objects and then as JSON. */
   private static final int ITEM_BYTES = 6 << 10;
 
+  private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
   private Calls() {}
 
   /** Blocks the handler's thread, so that no answer is written on one of the node's own loops. */
@@ -42,6 +51,28 @@ public final class Calls {
       Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
       throw e;
     }
+  }
+
+  /** Who asks for a change. It reads what is left of the body, and throws if they have left. */
+  public static Requester caller(Context context) {
+    String key = context.header(IDEMPOTENCY_KEY);
+    checkArgument(
+        key == null || key.matches("[!-~]{1,128}"),
+        "An %s has 1 to 128 ASCII characters, and no space",
+        IDEMPOTENCY_KEY);
+    try {
+      Bodies.discard(context);
+    } catch (IOException cutOff) {
+      throw UnavailableException.callerLeft();
+    }
+    Runnable checkWaiting =
+        () -> {
+          if (HangUps.callerLeft(context)) {
+            throw UnavailableException.callerLeft();
+          }
+        };
+    checkWaiting.run();
+    return Requester.of(Routes.caller(context), key, OptionalLong.empty(), checkWaiting);
   }
 
   static String subject(Context context) {

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Custodian;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.Leftover;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -86,9 +87,9 @@ final class CustodyRoutes {
     String named = context.queryParam("store");
     checkArgument(named == null || StoreSpec.isName(named), "The store must be a store's name");
     String store = Objects.requireNonNullElse(named, "");
-    String by = Routes.caller(context).name();
-    Calls.await(audit.record(Action.of("purge_requested", by).store(store)));
-    long through = Calls.await(custodian.purge(store, by));
+    Requester caller = Calls.caller(context);
+    Calls.await(audit.record(Action.of("purge_requested", caller.name()).store(store)));
+    long through = Calls.await(custodian.purge(store, caller));
     Bodies.write(context.status(202), new PurgeAsked(Long.toString(through)));
   }
 
@@ -106,10 +107,10 @@ final class CustodyRoutes {
         "wait_s must be a number from 0 to %s",
         LONGEST_WAIT_S);
     String subject = Calls.subject(context);
-    String by = Routes.caller(context).name();
-    Calls.await(audit.record(Action.of("recheck_requested", by).subject(subject)));
+    Requester caller = Calls.caller(context);
+    Calls.await(audit.record(Action.of("recheck_requested", caller.name()).subject(subject)));
     Custodian.Rechecked answers =
-        Calls.await(custodian.recheck(subject, Duration.ofSeconds(waitS), by));
+        Calls.await(custodian.recheck(subject, Duration.ofSeconds(waitS), caller));
     Map<String, Result> stores = new TreeMap<>();
     answers
         .stores()

@@ -22,7 +22,6 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Starts erasures, one or many at a time, and shows, cancels or retries one. */
@@ -129,7 +128,7 @@ final class ErasureRoutes {
     Control.Builder cancel =
         Control.newBuilder().setCancel(ErasureView.requestNumber(request.id()));
     try {
-      Calls.await(controls.change(cancel, Routes.caller(context).name()));
+      Calls.await(controls.change(cancel, Calls.caller(context)));
     } catch (ConflictException startedMeanwhile) {
       throw new Problem(409, startedMeanwhile.getMessage()).with("reason", "erased");
     }
@@ -143,22 +142,18 @@ final class ErasureRoutes {
     }
     for (String store : erasure.pendingStores()) {
       SweepControl.Builder retry = SweepControl.newBuilder().setStore(store).setRetry(true);
-      Calls.await(
-          controls.change(Control.newBuilder().setSweeps(retry), Routes.caller(context).name()));
+      Calls.await(controls.change(Control.newBuilder().setSweeps(retry), Calls.caller(context)));
     }
     Bodies.write(context.status(202), Map.of("stores", erasure.pendingStores()));
   }
 
   private static RequestTerms terms(@Nullable String ticket, @Nullable String dueAt) {
-    return new RequestTerms(
-        Strings.nullToEmpty(ticket),
-        Fields.epochMs("due_at", dueAt),
-        ThreadLocalRandom.current().nextLong());
+    return new RequestTerms(Strings.nullToEmpty(ticket), Fields.epochMs("due_at", dueAt));
   }
 
   private List<EraseResult> erase(
       Context context, List<SubjectChange> changes, RequestTerms terms) {
-    return Calls.await(authority.erase(changes, Routes.caller(context).name(), terms));
+    return Calls.await(authority.erase(changes, Calls.caller(context), terms));
   }
 
   private ErasureView named(Context context) {

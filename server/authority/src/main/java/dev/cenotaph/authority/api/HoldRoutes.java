@@ -132,7 +132,7 @@ final class HoldRoutes {
   }
 
   private long change(Context context, Control.Builder control) {
-    return Calls.await(controls.change(control, Routes.caller(context).name())).getNumber();
+    return Calls.await(controls.change(control, Calls.caller(context))).getNumber();
   }
 
   private static long id(Context context) {

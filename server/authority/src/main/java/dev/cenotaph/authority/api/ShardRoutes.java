@@ -107,7 +107,7 @@ final class ShardRoutes {
                 Json.MAPPER.writeValueAsString(new ClusterMap(known.id(), List.of(spec), nodes)))
             .addAllNodeTokens(tokens)
             .build();
-    Calls.await(controls.raise(spec, newcomer, Routes.caller(context).name()));
+    Calls.await(controls.raise(spec, newcomer, Calls.caller(context)));
     write(context, book(store), Stream.of(store));
   }
 

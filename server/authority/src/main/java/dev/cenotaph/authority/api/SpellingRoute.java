@@ -39,7 +39,7 @@ record SpellingRoute(Authority authority) {
             .setStoredAs(request.storedAs)
             .setReason(reason)
             .build();
-    Calls.await(authority.custodian().declare(declaration, Routes.caller(context).name()));
+    Calls.await(authority.custodian().declare(declaration, Calls.caller(context)));
     Bodies.write(context, find(context));
   }
 

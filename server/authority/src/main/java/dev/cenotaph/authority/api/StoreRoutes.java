@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.SweepControl;
@@ -69,7 +70,7 @@ final class StoreRoutes {
   private void steer(Context context, SweepControl.Builder sweeps) {
     String store = named(context);
     Control.Builder control = Control.newBuilder().setSweeps(sweeps.setStore(store));
-    Calls.await(authority.controls().change(control, Routes.caller(context).name()));
+    Calls.await(authority.controls().change(control, Calls.caller(context)));
     Bodies.write(context, stores.find(store));
   }
 
@@ -86,10 +87,13 @@ final class StoreRoutes {
           throw new Problem(409, other + " is a replica of " + store + "; retire it first");
         }
       }
-      String by = Routes.caller(context).name();
+      Requester caller = Calls.caller(context);
       Calls.await(
-          audit.record(Action.of("retirement_requested", by).store(store).with("reason", reason)));
-      Calls.await(authority.retire(store, by));
+          audit.record(
+              Action.of("retirement_requested", caller.name())
+                  .store(store)
+                  .with("reason", reason)));
+      Calls.await(authority.retire(store, caller));
     }
     Bodies.write(context, stores.find(store));
   }
@@ -118,7 +122,7 @@ final class StoreRoutes {
             .setMapJson(Json.MAPPER.writeValueAsString(map))
             .addAllNodeTokens(join.tokens())
             .build();
-    Calls.await(authority.controls().register(spec, newcomer, Routes.caller(context).name()));
+    Calls.await(authority.controls().register(spec, newcomer, Calls.caller(context)));
     Bodies.write(context.status(201), stores.find(spec.name()));
   }
 

@@ -42,7 +42,7 @@ final class SubjectRoutes {
     Long expected =
         body.length == 0 ? null : Json.parse(body, ReopenRequest.class).expectedGeneration();
     SubjectChange change = Calls.change(Calls.subject(context), expected);
-    SubjectState now = Calls.await(authority.reopen(change, Routes.caller(context).name()));
+    SubjectState now = Calls.await(authority.reopen(change, Calls.caller(context)));
     Bodies.write(context, SubjectView.of(now));
   }
 }

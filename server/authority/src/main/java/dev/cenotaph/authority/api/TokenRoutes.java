@@ -109,7 +109,7 @@ final class TokenRoutes {
     Token.Builder token =
         Grant.of(name, role, secret).toMessage().toBuilder().addAllStores(new TreeSet<>(limit));
     Control.Builder create = Control.newBuilder().setCreateToken(change(token));
-    Calls.await(controls.change(create, Routes.caller(context).name()));
+    Calls.await(controls.change(create, Calls.caller(context)));
     context.status(201).header("Cache-Control", "no-store");
     Bodies.write(context, TokenView.of(find(name), secret));
   }
@@ -118,7 +118,7 @@ final class TokenRoutes {
     String name = find(context.pathParam("name")).getName();
     Control.Builder revoke =
         Control.newBuilder().setRevokeToken(change(Token.newBuilder().setName(name)));
-    Calls.await(controls.change(revoke, Routes.caller(context).name()));
+    Calls.await(controls.change(revoke, Calls.caller(context)));
     Bodies.write(context, TokenView.of(find(name), null));
   }
 

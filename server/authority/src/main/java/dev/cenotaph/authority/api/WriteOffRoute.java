@@ -33,7 +33,7 @@ record WriteOffRoute(Controls controls) {
     }
     Control.Builder order =
         Control.newBuilder().setWriteOff(WriteOff.newBuilder().setNode(node).setReason(reason));
-    Calls.await(controls.change(order, Routes.caller(context).name()));
+    Calls.await(controls.change(order, Calls.caller(context)));
     Bodies.write(context, new Answer(node, Calls.await(controls.read(view -> disks(view, node)))));
   }
 

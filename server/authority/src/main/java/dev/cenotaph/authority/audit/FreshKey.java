@@ -28,10 +28,6 @@ public record FreshKey(Note note) {
             .build());
   }
 
-  public ByteString publicKey() {
-    return note.getKey().getKey().getPublicKey();
-  }
-
   /** The audit group's command that stores this key. */
   public ByteString command() {
     return AuditCommands.encode(note);

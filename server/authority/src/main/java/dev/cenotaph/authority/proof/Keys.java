@@ -1,12 +1,12 @@
 package dev.cenotaph.authority.proof;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.v1.SigningKey;
-import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Signer;
 import java.util.List;
@@ -26,14 +26,11 @@ record Keys(AuditLog audit) {
         Lists.reverse(all()).stream().map(key -> key.getPublicKey().toByteArray()).toList());
   }
 
-  /** Gives the new key's id. */
-  String rotate(String by) {
-    int known = all().size();
-    ByteString proposed = propose(known, by);
-    if (!stored().get(known).getPublicKey().equals(proposed)) {
-      throw new ConflictException("Someone else rotated the key at the same moment");
-    }
-    return KeyRing.idOf(proposed.toByteArray());
+  /** Gives the new key's id. Calls that overlap may share one rotation. */
+  String rotate(Controls controls, Requester caller) {
+    int known = Math.toIntExact(Calls.await(controls.rotateAfter(all().size(), caller)));
+    propose(known, caller.name());
+    return KeyRing.idOf(stored().get(known).getPublicKey().toByteArray());
   }
 
   /** Several nodes may propose a first key at once. All then read the one that won. */
@@ -50,9 +47,7 @@ record Keys(AuditLog audit) {
     return Calls.await(audit.latest(state -> state.notes().keys()));
   }
 
-  private ByteString propose(int known, String by) {
-    FreshKey fresh = FreshKey.after(known, by);
-    Calls.await(audit.submit(fresh.note()));
-    return fresh.publicKey();
+  private void propose(int known, String by) {
+    Calls.await(audit.submit(FreshKey.after(known, by).note()));
   }
 }

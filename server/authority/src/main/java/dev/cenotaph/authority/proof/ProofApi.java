@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
@@ -27,6 +28,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
 
   private final String clusterId;
   private final AuditTrail trail;
+  private final Controls controls;
   private final Keys keys;
   private final Checkpointer checkpointer;
   private final AcknowledgementTimes acknowledgements;
@@ -37,6 +39,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   public ProofApi(String clusterId, Authority authority, AuditLog audit) {
     this.clusterId = clusterId;
     trail = new AuditTrail(authority, audit);
+    controls = authority.controls();
     keys = new Keys(audit);
     checkpointer = new Checkpointer(clusterId, trail, keys);
     acknowledgements = new AcknowledgementTimes(audit);
@@ -77,7 +80,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
 
   private void rotate(Context context) {
     Calls.allowParameters(context);
-    Bodies.write(context, Map.of("key_id", keys.rotate(Routes.caller(context).name())));
+    Bodies.write(context, Map.of("key_id", keys.rotate(controls, Calls.caller(context))));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.

@@ -1,6 +1,8 @@
 package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.Requester;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -13,13 +15,17 @@ import dev.cenotaph.protocol.v1.ErasureRequest;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.RefusalsRequest;
+import dev.cenotaph.protocol.v1.RevisionReply;
+import dev.cenotaph.protocol.v1.RevisionRequest;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.protocol.v1.SubjectRequest;
 import dev.cenotaph.protocol.v1.SubjectState;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -38,19 +44,45 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
 
   @Override
   public void erase(EraseRequest request, StreamObserver<EraseReply> reply) {
+    Requester caller =
+        operator(request.getCallId(), request.hasSeenRevision(), request.getSeenRevision());
+    RequestTerms terms = new RequestTerms(request.getTicket(), request.getDueAtMs());
     Replies.send(
         authority
-            .erase(
-                request.getSubjectsList(),
-                Callers.require(Role.OPERATOR).name(),
-                new RequestTerms(request.getTicket(), request.getDueAtMs(), request.getCallId()))
+            .erase(request.getSubjectsList(), caller, terms)
             .thenApply(results -> EraseReply.newBuilder().addAllResults(results).build()),
         reply);
   }
 
   @Override
   public void reopen(SubjectChange change, StreamObserver<SubjectState> reply) {
-    Replies.send(authority.reopen(change, Callers.require(Role.OPERATOR).name()), reply);
+    Requester caller =
+        operator(change.getCallId(), change.hasSeenRevision(), change.getSeenRevision());
+    SubjectChange asked = change.toBuilder().clearCallId().clearSeenRevision().build();
+    Replies.send(authority.reopen(asked, caller), reply);
+  }
+
+  private static Requester operator(long callId, boolean hasSeen, long seenRevision) {
+    Context call = Context.current();
+    return Requester.of(
+        Callers.require(Role.OPERATOR),
+        callId == 0 ? null : Long.toHexString(callId),
+        hasSeen ? OptionalLong.of(seenRevision) : OptionalLong.empty(),
+        () -> {
+          if (call.isCancelled()) {
+            throw UnavailableException.callerLeft();
+          }
+        });
+  }
+
+  @Override
+  public void getRevision(RevisionRequest request, StreamObserver<RevisionReply> reply) {
+    Callers.require(Role.OPERATOR);
+    Replies.send(
+        authority
+            .controls()
+            .read(view -> RevisionReply.newBuilder().setRevision(view.revision()).build()),
+        reply);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.OvertakenException;
+import dev.cenotaph.authority.service.RevokedException;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.Status;
@@ -27,6 +29,10 @@ final class Replies {
       return Status.UNAVAILABLE.withDescription(failure.getMessage());
     } else if (failure instanceof ConflictException) {
       return Status.FAILED_PRECONDITION.withDescription(failure.getMessage());
+    } else if (failure instanceof OvertakenException) {
+      return Status.ABORTED.withDescription(failure.getMessage());
+    } else if (failure instanceof RevokedException) {
+      return Status.UNAUTHENTICATED.withDescription(failure.getMessage());
     }
     LoggerFactory.getLogger(Replies.class).error("A call failed", failure);
     return Status.INTERNAL.withDescription("The call failed; see the authority node's log");

@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
  * <p>Any thread may call, and no call blocks. Bad input throws {@link IllegalArgumentException} at
  * once. A future fails within seconds with {@link UnavailableException} if the outcome is unknown,
  * or with {@link ConflictException}. Futures complete on the node's own loops, so whatever is
- * chained on them must not block. {@code by} is the name of the caller's token.
+ * chained on them must not block. {@code by} names a caller in this process.
  */
 public interface Authority {
   /** Whether this node has caught up, and the configured stores are registered. */
@@ -33,14 +33,18 @@ public interface Authority {
    * a legal hold, with the number of the saved request.
    */
   CompletableFuture<List<EraseResult>> erase(
-      List<SubjectChange> subjects, String by, RequestTerms terms);
+      List<SubjectChange> subjects, Requester caller, RequestTerms terms);
 
   default CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by) {
-    return erase(subjects, by, RequestTerms.NONE);
+    return erase(subjects, Requester.named(by), RequestTerms.NONE);
   }
 
   /** A conflict unless the subject's erasure is complete and its generation as expected. */
-  CompletableFuture<SubjectState> reopen(SubjectChange change, String by);
+  CompletableFuture<SubjectState> reopen(SubjectChange change, Requester caller);
+
+  default CompletableFuture<SubjectState> reopen(SubjectChange change, String by) {
+    return reopen(change, Requester.named(by));
+  }
 
   CompletableFuture<SubjectState> subject(String subject);
 
@@ -81,7 +85,11 @@ public interface Authority {
   CompletableFuture<Void> register(String store, int shards, String by);
 
   /** Stops waiting for a store, for good. A conflict if it was never registered. */
-  CompletableFuture<Void> retire(String store, String by);
+  CompletableFuture<Void> retire(String store, Requester caller);
+
+  default CompletableFuture<Void> retire(String store, String by) {
+    return retire(store, Requester.named(by));
+  }
 
   /** The calls for purges, rechecks, lapses, and all else that follows a confirmation. */
   Custodian custodian();

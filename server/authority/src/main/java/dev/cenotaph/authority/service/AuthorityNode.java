@@ -43,12 +43,14 @@ public final class AuthorityNode {
             witnesses,
             bootstrap);
     participants = new Participants(access, cluster.id());
+    CallSender calls = new CallSender(replica, access);
     operations =
         new Operations(
             access,
+            calls,
             new CompletionWaits(loops.reads, replica, access),
-            new Custodian(loops.reads, access),
-            new Controls(loops.changes, replica, access));
+            new Custodian(loops.reads, access, calls),
+            new Controls(loops.changes, replica, access, calls));
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has woken these two.

@@ -62,7 +62,7 @@ final class Bootstrap {
     for (StoreSpec store : configured) {
       Integer known = shards.get(store.name());
       if (known == null) {
-        missing.add(proposer.propose(registration(store, REQUESTER)));
+        missing.add(proposer.propose(registration(store).setBy(REQUESTER).build()));
       } else if (known != store.shards()) {
         // A node with another shard map would skip some of its own subjects as belonging to other
         // shards, and still confirm them.
@@ -83,7 +83,7 @@ final class Bootstrap {
     }
   }
 
-  static Change registration(StoreSpec store, String by) {
-    return Change.newBuilder().setBy(by).setRegister(Placement.of(store)).build();
+  static Change.Builder registration(StoreSpec store) {
+    return Change.newBuilder().setRegister(Placement.of(store));
   }
 }

@@ -133,7 +133,7 @@ final class Clearance {
   }
 
   private Outcome confirmed(Outcome outcome) {
-    if (!outcome.hasConflict()) {
+    if (!outcome.hasConflict() && !outcome.getOvertaken() && !outcome.getRevoked()) {
       clear();
     }
     return outcome;

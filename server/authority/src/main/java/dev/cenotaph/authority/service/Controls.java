@@ -13,7 +13,6 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -35,13 +34,15 @@ public final class Controls {
   private final Loop loop;
   private final Replica replica;
   private final Access access;
+  private final CallSender calls;
   private final AtomicBoolean choresPlanned = new AtomicBoolean();
   private volatile @Nullable EventCopier audit;
 
-  Controls(Loop loop, Replica replica, Access access) {
+  Controls(Loop loop, Replica replica, Access access, CallSender calls) {
     this.loop = loop;
     this.replica = replica;
     this.access = access;
+    this.calls = calls;
     replica.state().watch(this::planChores);
   }
 
@@ -52,23 +53,42 @@ public final class Controls {
   }
 
   /** Applies a control once, and answers when a majority has it and the audit log shows it. */
+  public CompletableFuture<Outcome> change(Control.Builder control, Requester caller) {
+    return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
+  }
+
   public CompletableFuture<Outcome> change(Control.Builder control, String by) {
-    control.setOnce(UUID.randomUUID().toString()).setMaxHolds(MAX_HOLDS);
-    return access.acknowledge(of(control).setBy(by).build()).thenCompose(this::onceAudited);
+    return change(control, Requester.named(by));
   }
 
   /** Like {@link Authority#register}, for a store that the nodes' configuration lacks. */
-  public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, String by) {
-    Change.Builder change = Bootstrap.registration(store, by).toBuilder();
+  public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, Requester caller) {
+    Change.Builder change = Bootstrap.registration(store);
     change.getRegisterBuilder().setNewcomer(newcomer);
-    return access.acknowledge(change.build()).thenAccept(outcome -> {});
+    return calls.send(change, caller).thenAccept(outcome -> {});
+  }
+
+  public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, String by) {
+    return register(store, newcomer, Requester.named(by));
   }
 
   /** Registers the copies that a store lacks, and answers once the audit log shows them. */
+  public CompletableFuture<Void> raise(StoreSpec store, Newcomer nodes, Requester caller) {
+    Change.Builder change =
+        Change.newBuilder().setAddCopies(Placement.of(store).setNewcomer(nodes));
+    return calls.send(change, caller).thenCompose(this::onceAudited).thenAccept(outcome -> {});
+  }
+
   public CompletableFuture<Void> raise(StoreSpec store, Newcomer nodes, String by) {
-    Change change =
-        Change.newBuilder().setBy(by).setAddCopies(Placement.of(store).setNewcomer(nodes)).build();
-    return access.acknowledge(change).thenCompose(this::onceAudited).thenAccept(outcome -> {});
+    return raise(store, nodes, Requester.named(by));
+  }
+
+  /** Gives the number of signing keys that the first sending of a call to rotate them found. */
+  public CompletableFuture<Long> rotateAfter(long keysFound, Requester caller) {
+    Change asked = Change.newBuilder().setRotateAfter(0).build();
+    return calls
+        .send(asked, asked.toBuilder().setRotateAfter(keysFound), caller)
+        .thenApply(Outcome::getNumber);
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {

@@ -34,12 +34,14 @@ public final class Custodian {
 
   private final Loop loop;
   private final Access access;
+  private final CallSender calls;
   private final Budget waiting =
       new Budget(RECHECKS_WAITING, () -> UnavailableException.tooMany("rechecks"));
 
-  Custodian(Loop readLoop, Access access) {
+  Custodian(Loop readLoop, Access access, CallSender calls) {
     this.loop = readLoop;
     this.access = access;
+    this.calls = calls;
   }
 
   /**
@@ -47,9 +49,9 @@ public final class Custodian {
    * its deadline. Gives the fence log position that this reaches. A conflict if the store is
    * unknown or retired.
    */
-  public CompletableFuture<Long> purge(String store, String by) {
-    return access
-        .acknowledge(Change.newBuilder().setBy(by).setPurge(store).setCountsPurge(true).build())
+  public CompletableFuture<Long> purge(String store, Requester caller) {
+    return calls
+        .send(Change.newBuilder().setPurge(store).setCountsPurge(true), caller)
         .thenApply(Outcome::getPurgeThrough);
   }
 
@@ -57,22 +59,22 @@ public final class Custodian {
    * Has every store count the rows of the subject's latest erasure again. A conflict if it has
    * never been erased. The wait is capped at a minute; a store that is late still answers later.
    */
-  public CompletableFuture<Rechecked> recheck(String subject, Duration wait, String by) {
-    Change change = Change.newBuilder().setBy(by).setRecheck(Ids.subject(subject)).build();
+  public CompletableFuture<Rechecked> recheck(String subject, Duration wait, Requester caller) {
+    Change.Builder change = Change.newBuilder().setRecheck(Ids.subject(subject));
     long endsAtNanos = loop.nanos() + Comparators.min(wait, LONGEST_WAIT).toNanos();
     return waiting.spend(
         1,
         () ->
-            access
-                .acknowledge(change)
+            calls
+                .send(change, caller)
                 .thenCompose(outcome -> answers(outcome.getRecheck(), endsAtNanos)));
   }
 
   /**
    * Records that the rows under another spelling are someone else's. A conflict if there are none.
    */
-  public CompletableFuture<?> declare(Declaration declaration, String by) {
-    return access.acknowledge(Change.newBuilder().setBy(by).setDeclare(declaration).build());
+  public CompletableFuture<?> declare(Declaration declaration, Requester caller) {
+    return calls.send(Change.newBuilder().setDeclare(declaration), caller);
   }
 
   /** Runs a function on the state, as of everything acknowledged before the call. */

@@ -11,7 +11,6 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -21,34 +20,36 @@ import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.protocol.v1.SubjectState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
-/**
- * Checks operators' requests and turns them into changes and reads. A command can be applied twice,
- * or late, so each names the exact generation that it acts on, even when the caller did not.
- */
+/** Checks operators' requests and turns them into changes and reads. */
 final class Operations implements Authority {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
   private static final int MAX_SHARDS = 10_000;
 
   private final Access access;
+  private final CallSender calls;
   private final CompletionWaits waits;
   private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
   private final List<Consumer<CompletableFuture<?>>> callListeners = new CopyOnWriteArrayList<>();
   private final Custodian custodian;
   private final Controls controls;
 
-  Operations(Access access, CompletionWaits waits, Custodian custodian, Controls controls) {
+  Operations(
+      Access access,
+      CallSender calls,
+      CompletionWaits waits,
+      Custodian custodian,
+      Controls controls) {
     this.controls = controls;
     this.custodian = custodian;
     this.access = access;
+    this.calls = calls;
     this.waits = waits;
   }
 
@@ -59,69 +60,25 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<List<EraseResult>> erase(
-      List<SubjectChange> subjects, String by, RequestTerms terms) {
+      List<SubjectChange> subjects, Requester caller, RequestTerms terms) {
     checkCount(subjects, "subjects");
     subjects.forEach(Operations::check);
-    // Nearly every subject is at its first generation, so guessing that saves a read.
-    List<SubjectChange> guessed =
-        subjects.stream()
-            .map(one -> one.getExpectedGeneration() == 0 ? at(one, Generations.FIRST) : one)
-            .toList();
-    Change.Builder request = Change.newBuilder().setBy(by);
-    request
+    Change.Builder change = Change.newBuilder();
+    change
         .getEraseBuilder()
+        .addAllSubjects(subjects)
         .setTicket(terms.ticket())
-        .setDueAtMs(terms.dueAtMs())
-        .setCallId(terms.callId());
-    CompletableFuture<List<EraseResult>> judged = erase(request.build(), subjects, guessed);
+        .setDueAtMs(terms.dueAtMs());
+    CompletableFuture<List<EraseResult>> judged =
+        calls
+            .send(change, caller)
+            .thenApply(outcome -> announce(outcome.getErased().getResultsList()));
     callListeners.forEach(listener -> listener.accept(judged));
     return judged.thenCompose(
         results ->
             results.stream().anyMatch(result -> result.getHeldRequest() != 0)
                 ? controls.onceAudited(results)
                 : CompletableFuture.completedFuture(results));
-  }
-
-  /**
-   * Submits the changes with guessed generations, and then resubmits those whose guess was wrong.
-   */
-  private CompletableFuture<List<EraseResult>> erase(
-      Change request, List<SubjectChange> asked, List<SubjectChange> exact) {
-    Change.Builder change = request.toBuilder();
-    change.getEraseBuilder().addAllSubjects(exact);
-    return access
-        .acknowledge(change.build())
-        .thenCompose(outcome -> correctGuesses(request, asked, outcome));
-  }
-
-  /** The guesses are that no subject was ever reopened, and no request for one cancelled. */
-  private CompletableFuture<List<EraseResult>> correctGuesses(
-      Change request, List<SubjectChange> asked, Outcome outcome) {
-    List<EraseResult> results = announce(outcome.getErased().getResultsList());
-    List<Integer> missed =
-        IntStream.range(0, asked.size())
-            .filter(i -> results.get(i).getErasureId() == 0 && results.get(i).getHeldRequest() == 0)
-            .filter(
-                i ->
-                    asked.get(i).getExpectedGeneration() == 0
-                        || asked.get(i).getExpectedGeneration() == results.get(i).getGeneration())
-            .boxed()
-            .toList();
-    if (missed.isEmpty()) {
-      return CompletableFuture.completedFuture(results);
-    }
-    return erase(
-            request.toBuilder().setSeenRevision(outcome.getRevision()).build(),
-            missed.stream().map(asked::get).toList(),
-            missed.stream().map(i -> at(asked.get(i), results.get(i).getGeneration())).toList())
-        .thenApply(
-            retried -> {
-              List<EraseResult> merged = new ArrayList<>(results);
-              for (int i = 0; i < missed.size(); i++) {
-                merged.set(missed.get(i), retried.get(i));
-              }
-              return merged;
-            });
   }
 
   private List<EraseResult> announce(List<EraseResult> results) {
@@ -148,15 +105,15 @@ final class Operations implements Authority {
   }
 
   @Override
-  public CompletableFuture<SubjectState> reopen(SubjectChange change, String by) {
+  public CompletableFuture<SubjectState> reopen(SubjectChange change, Requester caller) {
     check(change);
-    if (change.getExpectedGeneration() == 0) {
-      return subject(change.getSubject())
-          .thenCompose(now -> reopen(at(change, now.getGeneration()), by));
-    }
-    return access
-        .acknowledge(
-            Change.newBuilder().setBy(by).setReopen(change).setAwaitsLateStores(true).build())
+    Change asked = Change.newBuilder().setReopen(change).setAwaitsLateStores(true).build();
+    CompletableFuture<SubjectChange> exact =
+        change.getExpectedGeneration() == 0
+            ? subject(change.getSubject()).thenApply(now -> at(change, now.getGeneration()))
+            : CompletableFuture.completedFuture(change);
+    return exact
+        .thenCompose(known -> calls.send(asked, asked.toBuilder().setReopen(known), caller))
         .thenApply(Outcome::getReopened);
   }
 
@@ -212,14 +169,12 @@ final class Operations implements Authority {
     checkArgument(shards <= MAX_SHARDS, "A store has at most %s shards", MAX_SHARDS);
     // The registry does not care about the kind. The spec is here for its rules on the rest.
     StoreSpec spec = new StoreSpec(store, StoreKind.KEY_VALUE, shards, null);
-    return access.acknowledge(Bootstrap.registration(spec, by)).thenAccept(outcome -> {});
+    return calls.send(Bootstrap.registration(spec), Requester.named(by)).thenAccept(outcome -> {});
   }
 
   @Override
-  public CompletableFuture<Void> retire(String store, String by) {
-    return access
-        .acknowledge(Change.newBuilder().setBy(by).setRetire(store).build())
-        .thenAccept(outcome -> {});
+  public CompletableFuture<Void> retire(String store, Requester caller) {
+    return calls.send(Change.newBuilder().setRetire(store), caller).thenAccept(outcome -> {});
   }
 
   @Override

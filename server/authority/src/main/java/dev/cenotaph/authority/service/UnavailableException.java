@@ -10,6 +10,11 @@ public final class UnavailableException extends RuntimeException {
     super(message, cause);
   }
 
+  public static UnavailableException callerLeft() {
+    return new UnavailableException(
+        "The caller hung up, so the call was dropped. Keep the connection open for the answer");
+  }
+
   static UnavailableException tooMany(String what) {
     return new UnavailableException("Too many " + what + " are waiting on this authority node");
   }

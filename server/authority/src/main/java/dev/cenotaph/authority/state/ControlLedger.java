@@ -75,6 +75,14 @@ final class ControlLedger {
     return holds;
   }
 
+  ControlRecords records() {
+    return records;
+  }
+
+  TokenLedger tokens() {
+    return tokens;
+  }
+
   Events events() {
     return events;
   }

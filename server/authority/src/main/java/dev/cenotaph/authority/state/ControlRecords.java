@@ -31,6 +31,7 @@ final class ControlRecords {
   private static final byte EVENT = 'E';
   private static final byte OUTCOME = 'O';
   private static final byte MARK = 'M';
+  private static final byte STAMP = 'S';
 
   /** Finds ranges of numbers by a text, newest first. */
   enum Index {
@@ -66,6 +67,16 @@ final class ControlRecords {
 
   void put(String once, Outcome outcome) {
     table.put(prefix(OUTCOME, once), outcome.toByteArray());
+  }
+
+  void stamp(String target, long revision) {
+    table.put(prefix(STAMP, target), Longs.toByteArray(revision));
+  }
+
+  /** The revision at which a call on the target was last judged, or 0. */
+  long stampOf(String target) {
+    byte[] value = table.get(prefix(STAMP, target));
+    return value == null ? 0 : Longs.fromByteArray(value);
   }
 
   void put(Mark mark) {

@@ -4,7 +4,6 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
@@ -20,30 +19,18 @@ import java.util.function.BiConsumer;
 /** Judges one request to erase: each subject gets a tombstone, has one already, or is held. */
 final class EraseJudge {
   private final FenceLog log;
-  private final ProgressTable records;
   private final HoldLedger holds;
   private final Intent intent;
   private final List<Fence> tombstones = new ArrayList<>();
   private final Map<String, EraseResult> erased = new HashMap<>();
   private final EraseReply.Builder reply = EraseReply.newBuilder();
 
-  /**
-   * The positions that an earlier copy of this call made. Keeping them saves a look-up for each
-   * subject when a large call is repeated.
-   */
-  private Positions madeEarlier = Positions.NONE;
-
-  EraseJudge(FenceLog log, ProgressTable records, HoldLedger holds, Change change, Intent who) {
+  EraseJudge(FenceLog log, HoldLedger holds, Change change, Intent who) {
     this.log = log;
-    this.records = records;
     this.holds = holds;
     EraseRequest request = change.getErase();
     intent =
-        who.toBuilder()
-            .setTicket(request.getTicket())
-            .setDueAtMs(request.getDueAtMs())
-            .setCallId(request.getCallId())
-            .build();
+        who.toBuilder().setTicket(request.getTicket()).setDueAtMs(request.getDueAtMs()).build();
     for (SubjectChange subject : request.getSubjectsList()) {
       reply.addResults(judge(subject, change.getSeenRevision()));
     }
@@ -67,31 +54,18 @@ final class EraseJudge {
     return Outcome.newBuilder().setErased(reply);
   }
 
-  /**
-   * Whether an earlier copy of this same call made the erasure. A hedged or retried call is applied
-   * more than once, and the caller may get any of the answers.
-   */
-  private boolean madeByThisCall(EraseResult found) {
-    long id = found.getErasureId();
-    if (id != 0 && intent.getCallId() != 0 && !madeEarlier.contains(id)) {
-      madeEarlier = records.madeByCall(intent.getCallId(), id);
-    }
-    return madeEarlier.contains(id);
+  static boolean expects(SubjectChange change, long generation) {
+    return change.getExpectedGeneration() == 0 || change.getExpectedGeneration() == generation;
   }
 
   private EraseResult judge(SubjectChange change, long seenRevision) {
     String subject = change.getSubject();
     EraseResult now = erased.containsKey(subject) ? erased.get(subject) : present(log, subject);
-    if (!erased.containsKey(subject) && madeByThisCall(now)) {
-      erased.put(subject, now);
-      return now.toBuilder().setCreated(true).build();
-    }
-    if (now.getErasureId() != 0 || now.getGeneration() != change.getExpectedGeneration()) {
+    if (now.getErasureId() != 0 || !expects(change, now.getGeneration())) {
       return now;
     }
     if (holds.cancelledAfter(subject, seenRevision)) {
-      // This may be a late copy of the request that was cancelled. If not, its proposer is
-      // still waiting, and asks again.
+      // Only a change with no call, as formats 1 and 2 logged, gets this far.
       return now;
     }
     if (holds.isHeld(subject)) {

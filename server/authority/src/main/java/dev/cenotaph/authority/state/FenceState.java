@@ -48,7 +48,7 @@ public final class FenceState {
    * Of commands and of snapshots. Raise it with any new field, because an older release would skip
    * that field and reach another state.
    */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   private static final int OLDEST_FORMAT = 1;
 
@@ -61,6 +61,7 @@ public final class FenceState {
   private final DirectiveLedger orders;
   private final CustodyLedger custody;
   private final ControlLedger controls;
+  private final CallLedger calls;
   private long rechecks;
   private Registry registry;
   private long revision;
@@ -93,6 +94,7 @@ public final class FenceState {
             summary.getControls(),
             table,
             new ControlLedger.Host(log, orders, this::append, () -> ++revision, this::writeOff));
+    calls = new CallLedger(log, controls, () -> ++revision);
     inspections = new InspectionLedger(records, log, orders, controls);
     nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());
     copies = new CopyLedger(nodes, custody, controls, this::stamp);
@@ -129,10 +131,8 @@ public final class FenceState {
     checkFormat("command", command.getFormat());
     List<Outcome.Builder> outcomes = new ArrayList<>();
     for (Change change : command.getChangesList()) {
-      outcomes.add(
-          apply(
-              change,
-              Intent.newBuilder().setBy(change.getBy()).setAtMs(command.getAtMs()).build()));
+      Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(command.getAtMs()).build();
+      outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent)));
       shards.follow(registry, epoch);
     }
     long mark = controls.mark(command.getMarkId());
@@ -147,7 +147,7 @@ public final class FenceState {
       case ERASE ->
           controls.holds().unconfirmed()
               ? conflict(controls.holds().whyUnconfirmed())
-              : new EraseJudge(log, records, controls.holds(), change, intent).finish(this::append);
+              : new EraseJudge(log, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
       case RECEIPT ->
@@ -168,6 +168,7 @@ public final class FenceState {
       case RECOVER -> recover(change.getRecover(), intent);
       case DECLARE -> inspections.declare(change.getDeclare(), registry, intent);
       case CONTROL -> controls.apply(change.getControl(), registry, intent);
+      case ROTATE_AFTER -> Outcome.newBuilder().setNumber(change.getRotateAfter());
       case KIND_NOT_SET -> throw fromLaterRelease();
     };
   }

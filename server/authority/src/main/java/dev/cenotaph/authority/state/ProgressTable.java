@@ -8,7 +8,6 @@ import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,9 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,22 +49,6 @@ final class ProgressTable {
 
   Intent intent(long position) {
     return covering(INTENT, 0, position, Intent.parser());
-  }
-
-  /** Those positions from this one up that a call made in the same command. It may be none. */
-  Positions madeByCall(long callId, long position) {
-    AtomicReference<Positions> made = new AtomicReference<>(Positions.NONE);
-    scan(
-        INTENT,
-        0,
-        position,
-        (last, intent) -> {
-          if (Io.call(() -> Intent.parseFrom(intent)).getCallId() == callId) {
-            made.set(Positions.range(position, last));
-          }
-          return false;
-        });
-    return Objects.requireNonNull(made.get());
   }
 
   /** The intents of consecutive entries, which take one seek however many there are. */

@@ -11,10 +11,9 @@ import java.time.Instant;
  *
  * @param ticket empty for none
  * @param dueAtMs 0 for the default
- * @param callId the same in every copy of one call; 0 for none
  */
-public record RequestTerms(String ticket, long dueAtMs, long callId) {
-  public static final RequestTerms NONE = new RequestTerms("", 0, 0);
+public record RequestTerms(String ticket, long dueAtMs) {
+  public static final RequestTerms NONE = new RequestTerms("", 0);
 
   private static final int TICKET_CHARS = 128;
   private static final long DEFAULT_DUE_MS = Duration.ofDays(30).toMillis();

@@ -34,11 +34,18 @@ final class TokenLedger {
     return tokenList;
   }
 
+  boolean isRevoked(String sha256) {
+    return tokenList.getTokensList().stream()
+        .anyMatch(token -> token.getRevokedIn() != 0 && token.getSha256().equals(sha256));
+  }
+
   Outcome.Builder create(TokenChange change, Intent intent, long revision) {
     Token token = change.getToken();
     if (known(change).anyMatch(other -> other.getName().equals(token.getName()))) {
       return conflict(
-          "A token was already named " + token.getName() + "; names are not used again");
+          "A token was already named "
+              + token.getName()
+              + "; names are not used again. If its answer was lost, revoke it");
     }
     if (tokenList.getTokensCount() >= MAX_TOKENS) {
       return conflict("A cluster can have " + MAX_TOKENS + " tokens, revoked ones included");

@@ -51,11 +51,11 @@ final class ApiFixture implements AutoCloseable {
   final LocalGroup auditGroup;
   final AuthorityNode authority;
   final AuditLog audit;
+  final int port;
 
   private final List<AutoCloseable> parts = new ArrayList<>();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final int port;
 
   /** An answer's status and body. */
   record Answer(int status, String text) {

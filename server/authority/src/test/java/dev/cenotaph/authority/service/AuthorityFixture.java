@@ -18,6 +18,7 @@ import dev.cenotaph.protocol.v1.SubjectChange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +111,10 @@ abstract class AuthorityFixture {
 
   static SubjectChange change(String subject, long expected) {
     return SubjectChange.newBuilder().setSubject(subject).setExpectedGeneration(expected).build();
+  }
+
+  static Requester keyed(String key) {
+    return new Requester("ann", "", key, OptionalLong.empty(), () -> {});
   }
 
   static StoreSpec store(String name, int shards) {

@@ -22,7 +22,7 @@ class GenerationsTest extends AuthorityFixture {
   void everyCopyOfOneCallSaysThatItsErasureIsNewAndNoOtherCallDoes() {
     var twice = List.of(change("a", 0), change("a", 0));
     for (long call : new long[] {7, 7, 8}) {
-      var results = answer(authority.erase(twice, "ann", new RequestTerms("", 0, call)));
+      var results = answer(authority.erase(twice, keyed("call " + call), RequestTerms.NONE));
       assertThat(results)
           .extracting(result -> result.getCreated())
           .containsExactly(call == 7, false);

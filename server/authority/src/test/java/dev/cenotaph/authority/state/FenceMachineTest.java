@@ -93,8 +93,8 @@ class FenceMachineTest {
   void anUnknownFormatIsAnError() {
     assertThatIllegalStateException()
         .isThrownBy(
-            () -> machine.apply(9, Command.newBuilder().setFormat(3).build().toByteString()))
-        .withMessageContaining("formats 1 to 2, not 3");
+            () -> machine.apply(9, Command.newBuilder().setFormat(4).build().toByteString()))
+        .withMessageContaining("formats 1 to 3, not 4");
   }
 
   @Test

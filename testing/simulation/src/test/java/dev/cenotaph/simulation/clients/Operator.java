@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.clients;
 
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Custodian.Rechecked;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -130,12 +131,12 @@ public final class Operator {
 
   public void purge() {
     ask(
-        authority -> authority.custodian().purge("", NAME),
+        authority -> authority.custodian().purge("", Requester.named(NAME)),
         through -> world.note("purge asked", through));
   }
 
   public void recheck(String subject, Duration wait, Consumer<Rechecked> answered) {
-    ask(authority -> authority.custodian().recheck(subject, wait, NAME), answered);
+    ask(authority -> authority.custodian().recheck(subject, wait, Requester.named(NAME)), answered);
   }
 
   public void register(StoreSpec store) {

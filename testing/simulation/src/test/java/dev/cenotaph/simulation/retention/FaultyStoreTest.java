@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.Alert;
 import dev.cenotaph.authority.state.v1.Declaration;
 import dev.cenotaph.protocol.v1.StoreFault.Kind;
@@ -162,7 +163,11 @@ class FaultyStoreTest extends Scenario {
     Declaration word =
         Declaration.newBuilder().setErasureId(id).setStore(Bank.STORE).setStoredAs("42").build();
     bank.await(
-        authority -> authority.custodian().declare(word, "operator").thenApply(done -> true));
+        authority ->
+            authority
+                .custodian()
+                .declare(word, Requester.named("operator"))
+                .thenApply(done -> true));
     pass(5);
     assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
 

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.HttpsURLConnection;
@@ -120,7 +121,7 @@ public final class HttpApi {
   /** Sends a record or map as JSON, to the next authority node too if the outcome is unknown. */
   public JsonNode post(String path, Object body) throws IOException {
     byte[] bytes = Json.MAPPER.writeValueAsBytes(body);
-    return json(askAuthority(node -> send(node, "POST", path, AUTHORITY_TIMEOUT, bytes)));
+    return json(askAuthority("POST", path, AUTHORITY_TIMEOUT, bytes));
   }
 
   /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */
@@ -195,7 +196,7 @@ public final class HttpApi {
       throws IOException {
     byte[] body = Json.MAPPER.writeValueAsBytes(options);
     String path = "/v1/accept-loss" + (shard == null ? "" : "?shard=" + shard);
-    return json(send(storeNode(node), "POST", path, NO_TIMEOUT, body));
+    return json(send(storeNode(node), "POST", path, NO_TIMEOUT, body, null));
   }
 
   /** The node, or an {@link IllegalArgumentException} if it is no store's. */
@@ -207,7 +208,6 @@ public final class HttpApi {
     return node;
   }
 
-  /** Only for a call that does no harm if it is carried out twice. */
   JsonNode postToAuthority(String path) throws IOException {
     return json(askAuthority("POST", path));
   }
@@ -221,12 +221,14 @@ public final class HttpApi {
   }
 
   private InputStream askAuthority(String method, String path, Duration timeout) {
-    return askAuthority(node -> send(node, method, path, timeout));
+    return askAuthority(method, path, timeout, new byte[0]);
   }
 
-  private InputStream askAuthority(Function<NodeSpec, InputStream> call) {
+  /** Every node gets the same idempotency key, so a change takes effect once. */
+  private InputStream askAuthority(String method, String path, Duration timeout, byte[] body) {
+    String key = method.equals("GET") ? null : UUID.randomUUID().toString();
     Set<String> refusals = new LinkedHashSet<>();
-    return askEach(call.andThen(Optional::of), refusals::add)
+    return askEach(node -> Optional.of(send(node, method, path, timeout, body, key)), refusals::add)
         .orElseThrow(() -> Failure.unavailable(String.join("; ", refusals)));
   }
 
@@ -247,12 +249,17 @@ public final class HttpApi {
   }
 
   private InputStream send(NodeSpec node, String method, String path, Duration timeout) {
-    return send(node, method, path, timeout, new byte[0]);
+    return send(node, method, path, timeout, new byte[0], null);
   }
 
   // HttpURLConnection, because java.net.http.HttpClient takes longer to set up than a command runs.
   private InputStream send(
-      NodeSpec node, String method, String path, Duration timeout, byte[] body) {
+      NodeSpec node,
+      String method,
+      String path,
+      Duration timeout,
+      byte[] body,
+      @Nullable String key) {
     try {
       HttpURLConnection call =
           (HttpURLConnection) URI.create(node.http() + path).toURL().openConnection(Proxy.NO_PROXY);
@@ -261,6 +268,9 @@ public final class HttpApi {
       }
       call.setRequestMethod(method);
       call.setRequestProperty("Authorization", "Bearer " + token);
+      if (key != null) {
+        call.setRequestProperty("Idempotency-Key", key);
+      }
       call.setConnectTimeout(Math.toIntExact(CONNECT_TIMEOUT.toMillis()));
       call.setReadTimeout(Math.toIntExact(timeout.toMillis()));
       if (body.length > 0) {

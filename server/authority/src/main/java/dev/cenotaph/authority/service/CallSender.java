@@ -1,0 +1,81 @@
+package dev.cenotaph.authority.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Outcome;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Submits operators' changes so that the state's {@code CallLedger} can tell a late sending from a
+ * new decision.
+ *
+ * <p>Where the caller names no revision, this node takes one and only then checks that the caller
+ * still waits. Whatever the caller does after it has given up therefore has a higher revision.
+ */
+final class CallSender {
+  private static final int ID_BYTES = 15;
+
+  private final Replica replica;
+  private final Access access;
+
+  CallSender(Replica replica, Access access) {
+    this.replica = replica;
+    this.access = access;
+  }
+
+  /** Like {@link Access#acknowledge}. */
+  CompletableFuture<Outcome> send(Change.Builder change, Requester caller) {
+    return send(change.build(), change, caller);
+  }
+
+  /** For a change that holds more than was asked, and so may differ between its sendings. */
+  CompletableFuture<Outcome> send(Change asked, Change.Builder change, Requester caller) {
+    change
+        .setBy(caller.name())
+        .getCallBuilder()
+        .setId(id(asked, caller))
+        .setTokenSha256(caller.tokenSha256());
+    long seen = caller.seenRevision().orElseGet(() -> replica.read(View::revision).orElse(0L));
+    return submit(change, seen, caller);
+  }
+
+  private CompletableFuture<Outcome> submit(Change.Builder change, long seen, Requester caller) {
+    try {
+      caller.checkWaiting().run();
+    } catch (RuntimeException gone) {
+      return CompletableFuture.failedFuture(gone);
+    }
+    return access
+        .acknowledge(change.setSeenRevision(seen).build())
+        .thenCompose(
+            outcome -> {
+              if (outcome.getRevoked()) {
+                throw new RevokedException();
+              }
+              if (!outcome.getOvertaken()) {
+                return CompletableFuture.completedFuture(outcome);
+              }
+              if (caller.seenRevision().isPresent()) {
+                // Such a caller keeps a sending open after another has been answered.
+                throw new OvertakenException();
+              }
+              return submit(change, outcome.getRevision(), caller);
+            });
+  }
+
+  /** A key that comes with another request, or another token, names another call. */
+  private static String id(Change asked, Requester caller) {
+    byte[] hash =
+        Hashing.sha256()
+            .newHasher()
+            .putString(caller.name() + "\0" + caller.key() + "\0", UTF_8)
+            .putBytes(asked.toByteArray())
+            .hash()
+            .asBytes();
+    return BaseEncoding.base64().encode(hash, 0, ID_BYTES);
+  }
+}

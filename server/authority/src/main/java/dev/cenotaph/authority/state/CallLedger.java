@@ -1,0 +1,117 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides whether an operator's call may still take effect. A sending can wait at a paused node for
+ * any time, while its caller gets an answer elsewhere and moves on.
+ *
+ * <p>A call's outcome is kept under its id, so its other sendings change nothing. A caller that
+ * gave up may also have asked again under a new id. So judging a call, even to refuse it, stamps
+ * its target with a new revision, and a call that has not seen the stamp is overtaken. It is sent
+ * again only if its caller still waits.
+ *
+ * <p>Erasures are too many to stamp, and need not be: once one is judged, the same request can have
+ * an effect only after a reopening, a cancellation or a confirmation of the holds.
+ */
+final class CallLedger {
+  private static final String CONFIRMATION = "confirmation";
+
+  private final FenceLog log;
+  private final ControlLedger controls;
+  private final LongSupplier revise;
+
+  /** {@code revise} raises the revision, and gives it. */
+  CallLedger(FenceLog log, ControlLedger controls, LongSupplier revise) {
+    this.log = log;
+    this.controls = controls;
+    this.revise = revise;
+  }
+
+  /** Has the change judged, unless it comes too late. {@code era} is the last recovery's. */
+  Outcome.Builder admit(Change change, long era, Supplier<Outcome.Builder> judge) {
+    if (!change.hasCall()) {
+      return judge.get();
+    }
+    ControlRecords records = controls.records();
+    Optional<Outcome> earlier = records.outcome(change.getCall().getId());
+    if (earlier.isPresent()) {
+      return earlier.get().toBuilder();
+    }
+    if (controls.tokens().isRevoked(change.getCall().getTokenSha256())) {
+      return Outcome.newBuilder().setRevoked(true);
+    }
+    if (change.getSeenRevision() < era || overtaken(change)) {
+      return Outcome.newBuilder().setOvertaken(true);
+    }
+    Outcome.Builder outcome = judge.get();
+    records.put(change.getCall().getId(), outcome.build());
+    if (!change.hasErase()) {
+      records.stamp(target(change), revise.getAsLong());
+    }
+    return outcome;
+  }
+
+  private boolean overtaken(Change change) {
+    long seen = change.getSeenRevision();
+    if (!change.hasErase()) {
+      return stampedAfter(target(change), seen);
+    }
+    return stampedAfter(CONFIRMATION, seen)
+        || change.getErase().getSubjectsList().stream().anyMatch(one -> sparedAfter(one, seen));
+  }
+
+  /** Whether the request would affect a subject that was reopened or let off after a revision. */
+  private boolean sparedAfter(SubjectChange change, long revision) {
+    String subject = change.getSubject();
+    long generation = log.generation(subject);
+    return !Generations.isTombstone(generation)
+        && EraseJudge.expects(change, generation)
+        && (controls.holds().cancelledAfter(subject, revision)
+            || (generation > Generations.FIRST && stampedAfter(reopening(subject), revision)));
+  }
+
+  private boolean stampedAfter(String target, long revision) {
+    return controls.records().stampOf(target) > revision;
+  }
+
+  /** Calls that can undo or repeat one another have the same target. */
+  private static String target(Change change) {
+    return switch (change.getKindCase()) {
+      case REOPEN -> reopening(change.getReopen().getSubject());
+      case REGISTER, ADD_COPIES, RETIRE -> "registry";
+      case PURGE -> "purge";
+      case RECHECK -> "recheck " + change.getRecheck();
+      case DECLARE -> "spelling " + change.getDeclare().getErasureId();
+      case ROTATE_AFTER -> "keys";
+      case CONTROL -> target(change.getControl());
+      default -> change.getKindCase().name();
+    };
+  }
+
+  private static String target(Control control) {
+    return switch (control.getKindCase()) {
+      case PLACE -> "holds of " + control.getPlace().getSubject();
+      case LIFT -> "hold " + control.getLift();
+      case CANCEL -> "request " + control.getCancel();
+      case CONFIRM_HOLDS -> CONFIRMATION;
+      case CREATE_TOKEN -> "token " + control.getCreateToken().getToken().getName();
+      case REVOKE_TOKEN -> "token " + control.getRevokeToken().getToken().getName();
+      case SWEEPS -> "sweeps " + control.getSweeps().getStore();
+      case WRITE_OFF -> "node " + control.getWriteOff().getNode();
+      default -> control.getKindCase().name();
+    };
+  }
+
+  private static String reopening(String subject) {
+    return "reopening " + subject;
+  }
+}

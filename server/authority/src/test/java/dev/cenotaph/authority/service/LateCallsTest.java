@@ -1,0 +1,232 @@
+package dev.cenotaph.authority.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.state.RequestTerms;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.EraseResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** A sending waits at a paused node, while its caller gets an answer elsewhere and moves on. */
+class LateCallsTest extends AuthorityFixture {
+  @Test
+  void aCopyOfACancelledRequestErasesNobody() {
+    long hold = control(place("a"), keyed("place")).getNumber();
+    long request = erase("a", keyed("erase")).getHeldRequest();
+    control(Control.newBuilder().setCancel(request), keyed("cancel"));
+    control(Control.newBuilder().setLift(hold), keyed("lift"));
+
+    assertThat(erase("a", keyed("erase")).getHeldRequest()).isEqualTo(request);
+    assertThat(generation("a")).isEqualTo(1);
+    assertThat(erase("a", keyed("anew")).getCreated()).isTrue();
+  }
+
+  @Test
+  void aRepeatedBatchSparesSubjectsWhoWereReopenedMeanwhile() {
+    erase("b");
+    var batch = List.of(change("a", 0), change("b", 0));
+    List<EraseResult> first = answer(authority.erase(batch, keyed("batch"), RequestTerms.NONE));
+    reopen("a", first.get(0).getErasureId());
+    reopen("b", first.get(1).getErasureId());
+
+    assertThat(answer(authority.erase(batch, keyed("batch"), RequestTerms.NONE))).isEqualTo(first);
+    assertThat(List.of(generation("a"), generation("b"))).containsOnly(3L);
+  }
+
+  @Test
+  void aCopyOfARefusedReopeningStaysRefused() {
+    long id = erase("a");
+    assertFails(authority.reopen(change("a", 2), keyed("reopen")), ConflictException.class);
+    complete(id, "a");
+
+    assertFails(authority.reopen(change("a", 2), keyed("reopen")), ConflictException.class);
+    assertThat(generation("a")).isEqualTo(2);
+  }
+
+  @Test
+  void aRepeatedReopeningLiftsNoLaterTombstone() {
+    complete(erase("a"), "a");
+    answer(authority.reopen(change("a", 0), keyed("reopen")));
+    complete(erase("a"), "a");
+
+    assertThat(answer(authority.reopen(change("a", 0), keyed("reopen"))).getGeneration())
+        .isEqualTo(3);
+    assertThat(generation("a")).isEqualTo(4);
+  }
+
+  @Test
+  void aKeyThatComesWithAnotherRequestIsAnotherCall() {
+    assertThat(erase("a", keyed("same")).getCreated()).isTrue();
+    assertThat(erase("b", keyed("same")).getCreated()).isTrue();
+    assertThat(generation("b")).isEqualTo(2);
+  }
+
+  @Test
+  void anAbandonedErasureUndoesNoCancellation() {
+    long hold = control(place("a"), keyed("place")).getNumber();
+    Requester gaveUp =
+        givesUpThen(
+            () -> {
+              long request = erase("a", keyed("again")).getHeldRequest();
+              control(Control.newBuilder().setCancel(request), keyed("cancel"));
+              control(Control.newBuilder().setLift(hold), keyed("lift"));
+            });
+
+    assertFails(eraseCall("a", gaveUp), UnavailableException.class);
+    assertThat(generation("a")).isEqualTo(1);
+  }
+
+  @Test
+  void anAbandonedErasureUndoesNoReopening() {
+    Requester gaveUp = givesUpThen(() -> reopen("a", erase("a")));
+
+    assertFails(eraseCall("a", gaveUp), UnavailableException.class);
+    assertThat(generation("a")).isEqualTo(3);
+  }
+
+  @Test
+  void anAbandonedReopeningFollowsNoRefusal() {
+    long id = erase("a");
+    Requester gaveUp =
+        givesUpThen(
+            () -> {
+              assertFails(authority.reopen(change("a", 2), "ann"), ConflictException.class);
+              complete(id, "a");
+            });
+
+    assertFails(authority.reopen(change("a", 2), gaveUp), UnavailableException.class);
+    assertThat(generation("a")).isEqualTo(2);
+  }
+
+  @Test
+  void anAbandonedHoldOrPauseDoesNotComeBack() {
+    Requester placer =
+        givesUpThen(
+            () -> {
+              long hold = control(place("a"), keyed("again")).getNumber();
+              control(Control.newBuilder().setLift(hold), keyed("lift"));
+            });
+    assertFails(authority.controls().change(place("a"), placer), UnavailableException.class);
+    Requester pauser = givesUpThen(() -> control(pause(false), keyed("resume")));
+    assertFails(authority.controls().change(pause(true), pauser), UnavailableException.class);
+
+    View view = answer(authority.controls().read(now -> now));
+    assertThat(view.controls().holds().activeOn("a")).isEmpty();
+    assertThat(view.directives("search-0").getPaused()).isFalse();
+  }
+
+  @Test
+  void aCallThatIsOvertakenWhileItsCallerWaitsTakesEffect() {
+    AtomicBoolean overtaken = new AtomicBoolean();
+    Runnable once =
+        () -> {
+          if (!overtaken.getAndSet(true)) {
+            reopen("a", erase("a"));
+          }
+        };
+
+    Requester patient = new Requester("ann", "", "patient", OptionalLong.empty(), once);
+    assertThat(erase("a", patient).getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void noNodeRaisesTheRevisionThatACallerNamed() {
+    reopen("a", erase("a"));
+    assertFails(eraseCall("a", seeing(0)), OvertakenException.class);
+    assertThat(generation("a")).isEqualTo(3);
+
+    assertThat(erase("b", seeing(0)).getCreated()).isTrue();
+    long revision = answer(authority.controls().read(View::revision));
+    assertThat(erase("a", seeing(revision)).getCreated()).isTrue();
+  }
+
+  @Test
+  void aCallDoesNothingIfItsTokenIsRevokedBeforeItReachesTheLog() {
+    Grant leaver = Grant.of("leaver", Role.OPERATOR, "one secret");
+    TokenChange.Builder revocation =
+        TokenChange.newBuilder()
+            .setToken(leaver.toMessage())
+            .addConfigured(leaver.toMessage())
+            .addConfigured(Grant.of("ann", Role.OPERATOR, "another").toMessage());
+    Runnable revoke = () -> control(Control.newBuilder().setRevokeToken(revocation), keyed("go"));
+
+    assertFails(
+        eraseCall("a", Requester.of(leaver, null, OptionalLong.empty(), revoke)),
+        RevokedException.class);
+    assertThat(generation("a")).isEqualTo(1);
+  }
+
+  /** Its node is paused just after it found the caller waiting. The caller leaves, and goes on. */
+  private static Requester givesUpThen(Runnable elsewhere) {
+    AtomicBoolean left = new AtomicBoolean();
+    return new Requester(
+        "ann",
+        "",
+        "abandoned",
+        OptionalLong.empty(),
+        () -> {
+          if (left.getAndSet(true)) {
+            throw UnavailableException.callerLeft();
+          }
+          elsewhere.run();
+        });
+  }
+
+  private static Requester seeing(long revision) {
+    return new Requester("ann", "", "hedged", OptionalLong.of(revision), () -> {});
+  }
+
+  private static Control.Builder place(String subject) {
+    return Control.newBuilder().setPlace(Hold.newBuilder().setSubject(subject).setReason("case"));
+  }
+
+  private static Control.Builder pause(boolean paused) {
+    return Control.newBuilder()
+        .setSweeps(SweepControl.newBuilder().setStore("search").setPaused(paused));
+  }
+
+  private CompletableFuture<List<EraseResult>> eraseCall(String subject, Requester caller) {
+    return authority.erase(List.of(change(subject, 0)), caller, RequestTerms.NONE);
+  }
+
+  private EraseResult erase(String subject, Requester caller) {
+    return ended(eraseCall(subject, caller)).join().get(0);
+  }
+
+  private Outcome control(Control.Builder control, Requester caller) {
+    return ended(authority.controls().change(control, caller)).join();
+  }
+
+  private void reopen(String subject, long erasure) {
+    complete(erasure, subject);
+    answer(authority.reopen(change(subject, 0), "bob"));
+  }
+
+  private long generation(String subject) {
+    return answer(authority.subject(subject)).getGeneration();
+  }
+
+  private void assertFails(CompletableFuture<?> call, Class<? extends Throwable> type) {
+    assertThatThrownBy(ended(call)::join).hasCauseInstanceOf(type);
+  }
+
+  /** No store node witnesses anything here, so that wait runs out. */
+  private <T> CompletableFuture<T> ended(CompletableFuture<T> call) {
+    loop.pass(Duration.ofSeconds(4));
+    assertThat(call).isDone();
+    return call;
+  }
+}
