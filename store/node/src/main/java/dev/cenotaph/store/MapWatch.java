@@ -4,13 +4,21 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.shards.ShardWatcher;
+import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.ManagedChannel;
 import java.io.Closeable;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Tells a node the shard map of its store, and of the store that it replicates. */
 final class MapWatch implements Closeable {
+  private static final long PATIENCE_S = 10;
+
   private final List<ManagedChannel> members;
   private final ShardWatcher watcher;
 
@@ -25,6 +33,20 @@ final class MapWatch implements Closeable {
             members,
             Stream.concat(Stream.of(store.name()), Stream.ofNullable(store.primary())).toList());
     watcher.listen(node::learn);
+    node.peers().askAboutStores(this::allStores);
+  }
+
+  private Collection<StoreShards> allStores() {
+    Map<String, StoreShards> stores = new ConcurrentHashMap<>();
+    try (ShardWatcher once = ShardWatcher.start(members, List.of())) {
+      // Listeners hear of a member's stores before its answer counts.
+      once.listen(store -> stores.put(store.getStore(), store));
+      once.loaded().orTimeout(PATIENCE_S, TimeUnit.SECONDS).join();
+      return List.copyOf(stores.values());
+    } catch (CompletionException e) {
+      throw new IllegalStateException(
+          "The authority does not say which replicas there are. Ask again once it serves", e);
+    }
   }
 
   @Override

@@ -2,22 +2,27 @@ package dev.cenotaph.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.cenotaph.engines.Engines;
+import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.NodeAction;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Peers;
+import dev.cenotaph.store.writable.RestoreCheck;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 
 /** Puts a backup in place of a stopped node's data. */
 public final class Restore {
@@ -37,30 +42,83 @@ public final class Restore {
     return Collections.min(eachCopy(config, by), Comparator.comparingLong(BackupInfo::takenAtMs));
   }
 
+  public static List<BackupInfo> eachCopy(NodeConfig config, String by) throws IOException {
+    return eachCopy(config, by, aside -> {});
+  }
+
   /**
    * Restores the newest backup of each copy that has one, and lists those. At its next start a copy
    * replays its log from there, and sweeps again whatever has been erased since.
    *
    * @param by who the audit log will name, once the node has started
-   * @throws IllegalStateException if the node has no backup
+   * @param setAside hears of a backup that keeps a replica's data, which its primary may lack
+   * @throws IllegalStateException if the node has no backup, or rows might be lost
    * @throws IOException if the node is running, or a file cannot be copied
    */
-  public static List<BackupInfo> eachCopy(NodeConfig config, String by) throws IOException {
-    Path spool = Layout.of(config).auditSpool();
+  public static List<BackupInfo> eachCopy(NodeConfig config, String by, Consumer<Path> setAside)
+      throws IOException {
+    StoreSpec store = Peers.storeOf(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
-      Map<DataFolder, Backup> newest = new LinkedHashMap<>();
+      List<Step> steps = new ArrayList<>();
       for (int shard : Layout.shardsOf(config)) {
         Layout layout = Layout.of(config, shard);
-        new Backups(Peers.storeOf(config), layout)
-            .newest()
-            .ifPresent(backup -> newest.put(new DataFolder(layout.data()), backup));
+        var backups = new Backups(store, layout);
+        Backup newest = backups.newest().orElse(null);
+        if (newest != null) {
+          var data = new DataFolder(layout.data());
+          boolean keepsData = mustKeep(data, store, new RestoreCheck(config, shard, newest));
+          steps.add(new Step(data, backups, newest, keepsData));
+        }
       }
-      checkState(!newest.isEmpty(), "%s has no backup", config.name());
+      checkState(!steps.isEmpty(), "%s has no backup", config.name());
+      for (Step step : steps) {
+        step.prepare(store, setAside);
+      }
+      Path spool = Layout.of(config).auditSpool();
       LiveSpool.leave(config, spool, LiveSpool.action(NodeAction.Kind.RESTORE, by));
-      for (Map.Entry<DataFolder, Backup> each : newest.entrySet()) {
-        each.getKey().restore(each.getValue());
+      for (Step step : steps) {
+        step.data().swapIn();
       }
-      return newest.values().stream().map(Backup::info).toList();
+      return steps.stream().map(step -> step.newest().info()).toList();
+    }
+  }
+
+  /**
+   * A copy with a log of its own is refused instead, since it could not serve from the backup. A
+   * replica's primary may only be down.
+   */
+  private static boolean mustKeep(DataFolder data, StoreSpec store, RestoreCheck check)
+      throws IOException {
+    if (store.primary() != null) {
+      return !check.isHeldElsewhere(store.primary());
+    }
+    String gap = check.gapInLog();
+    checkState(
+        gap == null,
+        "Nothing was restored, because %s may hold rows that the backup and the log cannot bring back: %s."
+            + " Start the node as it is, and see \"cenotaph status\". If that folder is of no use, move it away and restore again",
+        data.current(),
+        gap);
+    return false;
+  }
+
+  private record Step(DataFolder data, Backups backups, Backup newest, boolean keepsData) {
+    /** The copy comes first, because taking a backup prunes one that has expired. */
+    void prepare(StoreSpec store, Consumer<Path> setAside) throws IOException {
+      data.copyIn(newest);
+      if (!keepsData) {
+        return;
+      }
+      try (var engine = JournaledEngine.open(data.current(), Engines.of(store.kind()))) {
+        setAside.accept(backups.takeAside(engine, engine.marker()).folder());
+      } catch (IOException | UncheckedIOException e) {
+        data.tidy();
+        throw new IllegalStateException(
+            ("Nothing was restored, because no primary shows that it has the rows in %s, and they cannot be set aside: %s."
+                    + " Start the primary, or move that folder away, and restore again")
+                .formatted(data.current(), e.getMessage()),
+            e);
+      }
     }
   }
 }

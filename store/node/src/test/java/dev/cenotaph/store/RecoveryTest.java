@@ -11,9 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.config.StoreKind;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +81,26 @@ class RecoveryTest {
     node.serve(NO_TRIMMING);
     assertThat(node.keysOf("ann")).isEqualTo(keys(0, 14));
     assertThat(node.store().status().replayedRecords()).isEqualTo(4);
+  }
+
+  @Test
+  void restoreKeepsDataThatTheLogCannotBringBack() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+    node.store().backup().get();
+    node.put("ann", 5, 100);
+    node.close();
+
+    Files.move(node.layout().writes(), dir.resolve("kept"));
+    assertThatThrownBy(() -> Restore.newest(node.config())).hasMessageContaining("is missing");
+    Files.move(dir.resolve("kept"), node.layout().writes());
+    TestNode.damage(node.layout().writes(), "0000700007");
+    assertThatThrownBy(() -> Restore.newest(node.config()))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("damaged");
+
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 100));
   }
 
   @Test
@@ -194,13 +212,7 @@ class RecoveryTest {
     node.close();
     copy(node.layout().writes(), dir.resolve("good"));
     delete(node.layout().data());
-    for (Path file : FileTrees.walk(node.layout().writes())) {
-      if (file.toString().endsWith(".log")) {
-        String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
-        Files.writeString(
-            file, bytes.replace("0004100041", "xxxxxxxxxx"), StandardCharsets.ISO_8859_1);
-      }
-    }
+    TestNode.damage(node.layout().writes(), "0004100041");
     node.start(NO_TRIMMING);
     assertThat(node.awaitLoss()).contains("is damaged at byte");
   }

@@ -8,14 +8,18 @@ import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.store.log.Lineage;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -96,6 +100,38 @@ class RepairTest {
   }
 
   @Test
+  void itWaitsForAReplicaThatOnlyTheAuthorityKnowsOf() throws Exception {
+    loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
+    primary.replicas = List.of("near");
+    primary.start(NO_TRIMMING);
+    primary.host().learn(StoreShards.newBuilder().setStore("far").setFollows("main").build());
+
+    assertThatThrownBy(() -> primary.repair(RepairOptions.NONE))
+        .hasMessageContaining("No answer from far-0,");
+  }
+
+  @Test
+  void aRestoredReplicaKeepsAndOffersRowsThatItsPrimaryMayLack() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    near.store().backup().get();
+    far.store().backup().get();
+    primary.put("ann", 10, 15);
+    assertAllHold("ann", keys(0, 15));
+    near.close();
+    far.close();
+
+    Restore.newest(near.config());
+    assertThat(near.backups().all()).hasSize(1);
+    primary.loseDisk();
+    Restore.newest(far.config());
+    near.start(NO_TRIMMING);
+    far.start(NO_TRIMMING);
+
+    assertThat(primary.repair(RepairOptions.NONE).kept().offset()).isEqualTo(15);
+    assertAllHold("ann", keys(0, 15));
+  }
+
+  @Test
   void aReplicaThatReturnsWithMoreKeepsItAndIsNotReadyUntilItIsGivenUp() throws Exception {
     loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
     assertThat(primary.repair(WITHOUT_FAR).absent()).containsExactly("far-0");
@@ -139,13 +175,8 @@ class RepairTest {
     primary.close();
     Backups stopped = primary.backups();
     for (Backup backup : stopped.all()) {
-      Path manifest = backup.folder().resolve("backup.json");
-      String takenAt = Long.toString(backup.entry().takenAtMs());
-      Files.writeString(manifest, Files.readString(manifest).replace(takenAt, "1"));
-      Path mark = backup.folder().resolve("set-aside");
-      if (Files.exists(mark)) {
-        Files.writeString(mark, Files.readString(mark).replaceAll("[0-9]{13}", "1"));
-      }
+      backdate(backup.folder(), "backup.json", "taken_at_ms");
+      backdate(backup.folder(), "set-aside", "at_ms");
     }
     Backups expired = primary.backups();
     expired.prune();
@@ -159,8 +190,7 @@ class RepairTest {
     primary.put("bob", 0, 5);
     BackupInfo old = primary.store().backup().get();
     primary.close();
-    Path manifest = Path.of(old.path(), "backup.json");
-    Files.writeString(manifest, Files.readString(manifest).replace("" + old.takenAtMs(), "1"));
+    backdate(Path.of(old.path()), "backup.json", "taken_at_ms");
     delete(primary.layout().writes());
     delete(primary.layout().data());
     primary.erased.add("bob");
@@ -198,6 +228,12 @@ class RepairTest {
     primary.put("ann", 10, 12);
 
     assertAllHold("ann", keys(0, 12));
+  }
+
+  private static void backdate(Path backup, String file, String field) {
+    Disk folder = new FolderDisk(backup);
+    JsonFiles.read(folder, file, ObjectNode.class)
+        .ifPresent(json -> JsonFiles.write(folder, file, json.put(field, 1)));
   }
 
   private static void backUpTwice(TestNode node) throws Exception {

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
@@ -125,6 +126,44 @@ class ReplicaTest {
     primary.serve(NO_TRIMMING);
     replica.awaitServing();
     assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 20));
+  }
+
+  @Test
+  void whatItHasReceivedIsDurableOnceItsPrimaryIsAway() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    primary.put("ann", 10, 15);
+    replica.awaitCaughtUpWith(primary);
+    primary.close();
+
+    var data = new DataFolder(replica.layout().data());
+    until(() -> data.marker().offset() == 15);
+  }
+
+  @Test
+  void afterACrashItServesNothingOlderThanItHasServed() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    replica.close();
+    copy(replica.layout().data(), dir.resolve("old"));
+    replica.serve(NO_TRIMMING);
+    Path reached = replica.layout().log().resolve("reached.json");
+    until(() -> Files.exists(reached));
+    primary.put("ann", 10, 15);
+    replica.awaitCaughtUpWith(primary);
+    byte[] atCrash = Files.readAllBytes(reached);
+    replica.close();
+    primary.close();
+
+    copy(dir.resolve("old"), replica.layout().data());
+    Files.write(reached, atCrash);
+    replica.start(NO_TRIMMING);
+    Awaitility.await()
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> replica.store().status().notServing() != null);
+
+    primary.serve(NO_TRIMMING);
+    replica.awaitServing();
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 15));
   }
 
   @Test

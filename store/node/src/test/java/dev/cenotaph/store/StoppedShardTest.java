@@ -15,12 +15,16 @@ import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.DiskId;
+import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,7 +65,9 @@ class StoppedShardTest {
     assertThat(shard.awaitStopped()).contains(first.name(), second.name());
 
     assertThatThrownBy(() -> acceptLoss(first)).hasMessageContaining(third.name() + " holds more");
-    RepairReport report = acceptLoss(third);
+    assertThatThrownBy(() -> acceptLoss(third))
+        .hasMessageContaining("No answer from " + second.name());
+    RepairReport report = acceptLoss(third, second.name());
 
     assertThat(report.kept().offset()).isEqualTo(10);
     assertThat(report.absent()).containsExactly(second.name());
@@ -89,6 +95,36 @@ class StoppedShardTest {
 
     shard.awaitInSync(3);
     assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aCopyThatIsAloneInTheSetAsksTheOthersBeforeItStartsEmpty() throws Exception {
+    shard.close();
+    first.loseDisk();
+    first.record.log = Optional.of(LogMark.newBuilder().setEpochId(1).setOffset(5).build());
+    // As it is during a raise, before a new copy has joined.
+    shard.authority.edit(
+        state -> state.clearInSync().addInSync(CopyProcess.newBuilder().setNode(first.name())));
+    shard.start(first, second, third);
+    first.awaitLoss();
+
+    assertThatThrownBy(() -> acceptLoss(first)).hasMessageContaining(" holds more");
+  }
+
+  @Test
+  void aStaleCopyWhoseHistoryIsDamagedIsRebuiltAndDoesNotLead() throws Exception {
+    third.close();
+    first.put("ann", 5, 10);
+    shard.close();
+    Path history = third.layout().writes().resolve("history.json");
+    Files.writeString(history, Files.readString(history).replace("}]}", "99}]}"));
+    assertThatThrownBy(() -> new WriteLog(third.layout().writeLog()).close())
+        .isInstanceOf(LogDamagedException.class);
+
+    shard.start(third, first, second);
+    shard.awaitInSync(3);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 10));
+    assertThat(third.count("ann")).isEqualTo(10);
   }
 
   @Test
@@ -125,7 +161,7 @@ class StoppedShardTest {
     writeOff(second, true);
     shard.start(third, first);
     shard.awaitStopped();
-    acceptLoss(third);
+    acceptLoss(third, second.name());
     shard.awaitInSync(2);
     long disk = DiskId.of(second.layout()).id();
 
@@ -191,8 +227,8 @@ class StoppedShardTest {
         state -> state.getCopiesBuilder(shard.nodes.indexOf(node)).setWrittenOff(off));
   }
 
-  private static RepairReport acceptLoss(TestNode node) throws Exception {
-    return node.store().acceptLoss(RepairOptions.NONE).get();
+  private static RepairReport acceptLoss(TestNode node, String... without) throws Exception {
+    return node.store().acceptLoss(new RepairOptions(null, List.of(without))).get();
   }
 
   private List<String> keysSetAside(TestNode node) throws Exception {

@@ -33,6 +33,7 @@ import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
 import io.grpc.Server;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -174,6 +175,10 @@ final class TestNode implements AutoCloseable {
 
   ShardCopy store() {
     return node;
+  }
+
+  StoreNode host() {
+    return host;
   }
 
   Custody custody() {
@@ -335,6 +340,18 @@ final class TestNode implements AutoCloseable {
         .pollInterval(Duration.ofMillis(10))
         .atMost(Duration.ofMinutes(1))
         .until(condition);
+  }
+
+  /** Changes each file's copies of a text, as a bad sector might. */
+  static void damage(Path folder, String text) throws IOException {
+    for (Path file : FileTrees.walk(folder)) {
+      String bytes =
+          Files.isRegularFile(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+      if (bytes.contains(text)) {
+        Files.writeString(
+            file, bytes.replace(text, "x".repeat(text.length())), StandardCharsets.ISO_8859_1);
+      }
+    }
   }
 
   static void delete(Path folder) throws IOException {

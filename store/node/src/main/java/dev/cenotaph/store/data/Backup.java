@@ -1,14 +1,15 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.BackupInfo;
+import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.store.replication.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,12 +32,12 @@ public record Backup(
     }
 
     void write(Path folder) throws IOException {
-      DurableFiles.replace(folder.resolve(MANIFEST), Json.MAPPER.writeValueAsBytes(this));
+      Io.checked(() -> JsonFiles.write(new FolderDisk(folder), MANIFEST, this));
     }
   }
 
   static Backup read(Path folder, Duration retention) throws IOException {
-    Manifest manifest = Json.read(folder.resolve(MANIFEST), Manifest.class);
+    Manifest manifest = readFile(folder, MANIFEST, Manifest.class);
     Path data = dataIn(folder, manifest.scrubs());
     var entry =
         new BackupCatalog.Entry(
@@ -48,6 +49,18 @@ public record Backup(
             manifest.scrubbedAtMs());
     return new Backup(
         folder, manifest.scrubs(), JournaledEngine.markerOf(data), manifest.bytes(), entry);
+  }
+
+  /** One of the small files of a backup that no other thread is changing. */
+  static <T> T readFile(Path folder, String name, Class<T> type) {
+    String wayOn = ". Move that backup's folder away, start the node, and take a new backup";
+    try {
+      return JsonFiles.upgrade(new FolderDisk(folder), name, type)
+          .orElseThrow(
+              () -> new IllegalArgumentException(folder.resolve(name) + " is missing" + wayOn));
+    } catch (JsonFiles.DamagedException e) {
+      throw new IllegalArgumentException(e.getMessage() + wayOn, e);
+    }
   }
 
   static Path dataIn(Path folder, int scrubs) {

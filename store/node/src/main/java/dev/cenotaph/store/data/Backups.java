@@ -7,14 +7,16 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.BackupInfo;
+import dev.cenotaph.store.log.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,7 +110,7 @@ public final class Backups implements BackupCatalog {
 
   private synchronized void noteIfAside(Path folder) {
     if (Files.exists(folder.resolve(SET_ASIDE))) {
-      setAsideAtMs.put(folder, Json.read(folder.resolve(SET_ASIDE), Aside.class).atMs());
+      setAsideAtMs.put(folder, Backup.readFile(folder, SET_ASIDE, Aside.class).atMs());
     }
   }
 
@@ -232,9 +234,8 @@ public final class Backups implements BackupCatalog {
   }
 
   private static void markAside(Path folder) throws IOException {
-    DurableFiles.replace(
-        folder.resolve(SET_ASIDE),
-        Json.MAPPER.writeValueAsBytes(new Aside(Aside.FORMAT, System.currentTimeMillis())));
+    var now = new Aside(Aside.FORMAT, System.currentTimeMillis());
+    Io.checked(() -> JsonFiles.write(new FolderDisk(folder), SET_ASIDE, now));
   }
 
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
@@ -347,7 +348,7 @@ public final class Backups implements BackupCatalog {
     return newest;
   }
 
-  synchronized @Nullable Backup pinFirst(Predicate<Backup> wanted) {
+  public synchronized @Nullable Backup pinFirst(Predicate<Backup> wanted) {
     Optional<Backup> first = oldestFirst.stream().filter(wanted).findFirst();
     first.ifPresent(pinned::add);
     return first.orElse(null);

@@ -4,10 +4,12 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's data folder, whose contents can be replaced while no engine has them open. A crash
@@ -23,9 +25,19 @@ public record DataFolder(Path root) {
     return JournaledEngine.markerOf(current());
   }
 
-  /** The lineage of the log that the data last followed. A restore leaves it as it is. */
+  /**
+   * The lineage of the log that the data last followed. A restore leaves it as it is. A damaged one
+   * is unknown, so a repair sets aside whatever it then cannot show to be contained in what it
+   * keeps.
+   */
   public Lineage lineage() {
-    return Lineage.read(new FolderDisk(root));
+    try {
+      return Lineage.read(new FolderDisk(root));
+    } catch (JsonFiles.DamagedException e) {
+      LoggerFactory.getLogger(DataFolder.class)
+          .error("{}. It will be written again.", e.getMessage());
+      return Lineage.NONE;
+    }
   }
 
   public void keep(Lineage lineage) {

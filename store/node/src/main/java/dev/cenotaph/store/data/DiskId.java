@@ -1,9 +1,9 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.DiskIdentity;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.protocol.Json;
+import dev.cenotaph.store.log.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A random number in a copy's log folder, by which the authority tells a new disk from an old one.
@@ -49,14 +50,19 @@ public record DiskId(int format, long id, long wipedId) {
     List<Path> folders = onOtherDisks(layout);
     folders.add(layout.log());
     for (Path folder : folders) {
-      DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(drawn));
+      JsonFiles.write(new FolderDisk(folder), FILE, drawn);
     }
     return new DiskIdentity(drawn.id(), wipedId);
   }
 
+  /** A disk that cannot show its id gets a new one, so that certificates name the old. */
   private static @Nullable DiskId read(Path folder) {
-    Path file = folder.resolve(FILE);
-    return Files.exists(file) ? Json.read(file, DiskId.class) : null;
+    try {
+      return JsonFiles.upgrade(new FolderDisk(folder), FILE, DiskId.class).orElse(null);
+    } catch (JsonFiles.DamagedException e) {
+      LoggerFactory.getLogger(DiskId.class).error("{}, so the disk gets a new id", e.getMessage());
+      return null;
+    }
   }
 
   private static List<Path> onOtherDisks(Layout layout) throws IOException {

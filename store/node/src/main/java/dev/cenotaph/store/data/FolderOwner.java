@@ -2,10 +2,10 @@ package dev.cenotaph.store.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.protocol.Json;
+import dev.cenotaph.store.log.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +32,7 @@ public record FolderOwner(int format, String store, int shard) {
     var self = new FolderOwner(FORMAT, store, node.shard());
     List<Path> folders = List.of(layout.data(), layout.log());
     for (Path folder : folders) {
-      Path file = folder.resolve(FILE);
-      FolderOwner found = Files.exists(file) ? Json.read(file, FolderOwner.class) : self;
+      FolderOwner found = Files.exists(folder.resolve(FILE)) ? read(folder) : self;
       checkArgument(
           found.equals(self),
           "%s belongs to shard %s of %s, so %s cannot start on it",
@@ -44,9 +43,17 @@ public record FolderOwner(int format, String store, int shard) {
     }
     for (Path folder : folders) {
       if (!Files.exists(folder.resolve(FILE))) {
-        DurableFiles.createFolder(folder);
-        DurableFiles.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(self));
+        JsonFiles.write(new FolderDisk(folder), FILE, self);
       }
+    }
+  }
+
+  private static FolderOwner read(Path folder) {
+    try {
+      return JsonFiles.upgrade(new FolderDisk(folder), FILE, FolderOwner.class).orElseThrow();
+    } catch (JsonFiles.DamagedException e) {
+      throw new IllegalArgumentException(
+          e.getMessage() + ". Delete it if the folder is this node's own", e);
     }
   }
 }

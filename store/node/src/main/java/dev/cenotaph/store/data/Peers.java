@@ -15,13 +15,16 @@ import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.Status;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ public final class Peers {
   private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile boolean replicated;
+  private volatile Supplier<Collection<StoreShards>> allStores = heard::values;
 
   public Peers(NodeConfig config) {
     this.config = config;
@@ -167,6 +171,29 @@ public final class Peers {
     return Optional.ofNullable(heard.get(storeName))
         .filter(shards -> shard < shards.getShardsCount())
         .map(shards -> shards.getShards(shard));
+  }
+
+  /** Says how to ask the authority about every store, of which the node watches only its own. */
+  public void askAboutStores(Supplier<Collection<StoreShards>> authority) {
+    allStores = authority;
+  }
+
+  /**
+   * The replicas' nodes that follow a shard, those added since this node started included. It
+   * blocks.
+   *
+   * @throws IllegalStateException if the authority does not answer
+   */
+  public List<String> replicasOf(int shard) {
+    Stream<String> configured =
+        config.cluster().stores().stream()
+            .filter(other -> store.name().equals(other.primary()))
+            .map(other -> other.nodeName(shard));
+    Stream<String> registered =
+        allStores.get().stream()
+            .filter(other -> store.name().equals(other.getFollows()))
+            .map(other -> other.getStore() + "-" + shard);
+    return Stream.concat(configured, registered).distinct().toList();
   }
 
   public boolean isOtherCopy(String node, int shard) {

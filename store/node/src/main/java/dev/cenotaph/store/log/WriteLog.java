@@ -54,8 +54,12 @@ public final class WriteLog implements AutoCloseable {
       throw new LogDamagedException(place + " is missing");
     }
     folder = place.parent().folder(place.name());
-    history = History.read(folder);
-    earlier = Lineage.read(folder);
+    try {
+      history = History.read(folder);
+      earlier = Lineage.read(folder);
+    } catch (JsonFiles.DamagedException e) {
+      throw new LogDamagedException(String.valueOf(e.getMessage()));
+    }
     lineage = history.after(earlier);
     segments = new SegmentIndex(folder, history.logId());
     tail = segments.load(history.epochs().get(0).after());
@@ -130,6 +134,8 @@ public final class WriteLog implements AutoCloseable {
   public void prepare(LogEnvironment env) throws IOException {
     if (appender == null) {
       checkTail();
+      JsonFiles.upgrade(folder, History.FILE, History.class);
+      JsonFiles.upgrade(folder, Lineage.FILE, Lineage.class);
       appender = new Appender(segments, tail, env.sizes().segmentBytes(), env.preparer());
       files.deleteAfter(tail.offset());
     }

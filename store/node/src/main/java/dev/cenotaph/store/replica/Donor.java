@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.ReplicationWire;
@@ -17,11 +18,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Offers a replica's copy to a primary that has lost its log, and sends it if a repair asks. */
 record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel) {
@@ -38,37 +42,39 @@ record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel
   void offer() throws IOException {
     Lineage lineage = context.data().lineage();
     LogMarker data = store.applied();
-    // A backup from outside the lineage holds rows that an operator chose to give up.
-    Optional<LogMarker> betterBackup =
-        context
-            .backups()
-            .newest()
-            .map(Backup::marker)
-            .filter(at -> at.offset() > data.offset())
-            .filter(at -> lineage.equals(Lineage.NONE) || lineage.includes(at));
+    // A backup from outside the lineage holds rows that an operator chose to give up. One that a
+    // restore set aside is inside it.
+    Backups backups = context.backups();
+    Optional<Backup> betterBackup =
+        (lineage.equals(Lineage.NONE)
+                ? backups.newest().stream()
+                : backups.all().stream().filter(each -> lineage.includes(each.marker())))
+            .filter(each -> each.marker().offset() > data.offset())
+            .max(Comparator.comparingLong(each -> each.marker().offset()));
     OfferRequest offer =
         OfferRequest.newBuilder()
             .setReaches(
-                ReplicationWire.position(context.identity().shard(), betterBackup.orElse(data)))
+                ReplicationWire.position(
+                    context.identity().shard(), betterBackup.map(Backup::marker).orElse(data)))
             .addAllLineage(lineage.toMessages())
             .build();
     if (ReplicationGrpc.newBlockingStub(channel)
         .withDeadlineAfter(OFFER_PATIENCE)
         .offer(offer)
         .getWanted()) {
-      donate(betterBackup.isEmpty());
+      donate(betterBackup.orElse(null));
     }
   }
 
   /** The call begins before the backup, so that the primary hears if this node dies meanwhile. */
-  private void donate(boolean afresh) throws IOException {
+  private void donate(@Nullable Backup offered) throws IOException {
     BlockingClientCall<BackupPiece, DonateReply> call =
         ReplicationGrpc.newBlockingV2Stub(channel).donate();
-    if (afresh) {
-      backUp();
+    Path folder = (offered == null ? backUp() : offered).folder();
+    Backup backup = context.backups().pinFirst(each -> each.folder().equals(folder));
+    if (backup == null) {
+      throw new IOException("The backup has expired");
     }
-    Backup backup =
-        context.backups().pinNewest().orElseThrow(() -> new IOException("The backup has expired"));
     try {
       FolderTransfer.send(backup.data(), piece -> unchecked(() -> call.write(piece)));
       call.halfClose();
@@ -79,7 +85,7 @@ record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel
   }
 
   /** It polls, because a node that is stopping runs no more tasks on its upkeep thread. */
-  private void backUp() throws IOException {
+  private Backup backUp() throws IOException {
     CompletableFuture<Backup> taken =
         CompletableFuture.supplyAsync(() -> Io.call(store::backupAsItIs), context.upkeep());
     while (!taken.isDone()) {
@@ -89,7 +95,7 @@ record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
     try {
-      taken.join();
+      return taken.join();
     } catch (CompletionException e) {
       throw new IOException("Cannot take a backup for the primary's repair: " + e.getCause(), e);
     }

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read-only copy of a primary. After a start it serves once it has caught up. If its primary is
- * silent it serves what it has, unless its data folder is older than it once was. One that cannot
- * follow a primary that serves is not ready. It still answers reads, because it may hold the last
- * copy of some rows.
+ * silent it serves what it has, unless it may once have served more. One that cannot follow a
+ * primary that serves is not ready. It still answers reads, because it may hold the last copy of
+ * some rows.
  */
 public final class Replica implements NodeRole {
   private final CopyContext context;
@@ -44,14 +44,14 @@ public final class Replica implements NodeRole {
   public Replica(CopyContext context) throws IOException {
     this.context = context;
     served = new ServedMark(new FolderDisk(context.layout().log()));
-    current = new ReplicaIncarnation(context);
+    current = new ReplicaIncarnation(context, served);
   }
 
   private void swapInSeed() {
     try {
       current.close();
       context.data().swapIn();
-      current = new ReplicaIncarnation(context);
+      current = new ReplicaIncarnation(context, served);
     } catch (IOException | RuntimeException e) {
       Fatal.halt("Cannot replace the data folder", e);
     }
@@ -114,7 +114,7 @@ public final class Replica implements NodeRole {
       swapInSeed();
     }
     current.tidy();
-    served.maintain(current.store(), current.follower().silence());
+    served.maintain(current.store(), current.follower());
     watchFollowing();
   }
 

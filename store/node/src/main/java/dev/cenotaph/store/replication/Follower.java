@@ -37,6 +37,7 @@ public final class Follower {
   private final OpenData data;
   private final Replayer replayer;
   private final ValueFiles files;
+  private final ServedMark served;
   private final Consumer<Lineage> keepLineage;
   private final Lag lag;
   private volatile boolean stopped;
@@ -56,7 +57,13 @@ public final class Follower {
    * @param keepLineage durably stores the primary's lineage beside the data
    */
   public Follower(
-      Loop loop, PrimaryLink link, OpenData data, ValueFiles files, Consumer<Lineage> keepLineage) {
+      Loop loop,
+      PrimaryLink link,
+      OpenData data,
+      ValueFiles files,
+      ServedMark served,
+      Consumer<Lineage> keepLineage) {
+    this.served = served;
     this.loop = loop;
     this.link = link;
     this.data = data;
@@ -283,6 +290,7 @@ public final class Follower {
         files.receive(piece.getValueOffset(), piece.getValue());
       }
       if (piece.getFramesCount() > 0) {
+        served.receiving(piece.getFrames(piece.getFramesCount() - 1).getLast());
         replayer.replay(piece.getFramesList().stream().map(Frame::from).toList(), files);
       }
       trouble = null;

@@ -52,6 +52,12 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
     return byOffset ? reaches.offset() > other.reaches.offset() : epoch > otherEpoch;
   }
 
+  /** Whether it has every record of a copy that ends at this marker. */
+  boolean contains(LogMarker copy) {
+    return copy.equals(reaches)
+        || (lineage.includes(reaches) && lineage.through(reaches.offset()).includesRecordsOf(copy));
+  }
+
   /** The authority's number for the epoch that wrote the last record, or 0 if none is known. */
   private long epoch() {
     if (reaches.offset() == 0 || !lineage.includes(reaches)) {

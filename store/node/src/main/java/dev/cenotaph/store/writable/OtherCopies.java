@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
@@ -24,12 +25,15 @@ record OtherCopies(CopyContext context) {
 
   /** The furthest of a copy's log, data and backups, unless it does not answer. */
   Optional<Holding> ask(String node) {
-    return context.peers().node(node).flatMap(this::ask);
+    return context
+        .peers()
+        .node(node)
+        .flatMap(found -> ask(context.config(), context.identity().shard(), found));
   }
 
-  private Optional<Holding> ask(NodeSpec node) {
-    ManagedChannel channel = Channels.peer(context.config(), node.rpc());
-    Position shard = Position.newBuilder().setShard(context.identity().shard()).build();
+  static Optional<Holding> ask(NodeConfig config, int number, NodeSpec node) {
+    ManagedChannel channel = Channels.peer(config, node.rpc());
+    Position shard = Position.newBuilder().setShard(number).build();
     try {
       var stub = ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE);
       return Optional.of(Holding.from(node.name(), stub.inquire(shard)));

@@ -57,9 +57,7 @@ final class Repair {
     sources.addAll(own.withBackups(context));
     hearReplicas(survivors, options.without());
     best = choose(options.from());
-    if (primary.log().loss() == null) {
-      hearOtherCopies(options.from() != null);
-    }
+    hearOtherCopies(options, primary.log().loss() == null);
     if (!best.node().equals(own.node())) {
       fetch(survivors);
     }
@@ -67,40 +65,43 @@ final class Repair {
 
   /** Adds the replicas' copies to the sources. */
   private void hearReplicas(Survivors survivors, List<String> excused) {
-    List<String> silent = new ArrayList<>();
-    context.config().cluster().stores().stream()
-        .filter(store -> context.identity().store().name().equals(store.primary()))
-        .forEach(store -> silent.add(store.nodeName(context.identity().shard())));
+    List<String> silent = new ArrayList<>(context.peers().replicasOf(context.identity().shard()));
     List<String> needed = silent.stream().filter(node -> !excused.contains(node)).toList();
     for (Holding offer : survivors.gather(needed)) {
       sources.add(offer);
       silent.remove(offer.node());
     }
+    goOnWithout(silent, excused);
+  }
+
+  /**
+   * What another copy holds is repaired there, so it is only compared. A copy that is alone in the
+   * set may have others too, while its store is being raised.
+   */
+  private void hearOtherCopies(RepairOptions options, boolean needsSecond) {
+    var others = new OtherCopies(context);
+    List<String> silent = new ArrayList<>();
+    for (String node : others.names()) {
+      others.ask(node).ifPresentOrElse(elsewhere::add, () -> silent.add(node));
+    }
+    checkState(
+        !needsSecond || !elsewhere.isEmpty(),
+        "No other copy answers, and a shard needs two. Start one, empty if its disk is gone, and ask again if the shard is still stopped");
+    Holding furthest = Holding.furthest(elsewhere.stream()).orElse(best);
+    checkState(
+        options.from() != null || !furthest.goesFurtherThan(best),
+        "%s holds more of the shard, so accept the loss there",
+        furthest.node());
+    goOnWithout(silent, options.without());
+  }
+
+  private void goOnWithout(List<String> silent, List<String> excused) {
     checkState(
         excused.containsAll(silent),
         "No answer from %s, which may hold writes that no other copy has. Start it and ask again,"
             + " or repair without it (--without NODE)",
-        String.join(", ", needed.stream().filter(silent::contains).toList()));
+        String.join(", ", silent.stream().filter(node -> !excused.contains(node)).toList()));
     absent.addAll(silent);
-  }
-
-  /** What another copy holds is repaired there, so it is only compared. */
-  private void hearOtherCopies(boolean overruled) {
-    var others = new OtherCopies(context);
-    for (String node : others.names()) {
-      others.ask(node).ifPresentOrElse(elsewhere::add, () -> absent.add(node));
-    }
-    Holding furthest =
-        Holding.furthest(elsewhere.stream())
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "No other copy answers, and a shard needs two. Start one, empty if its disk"
-                            + " is gone, and ask again if the shard is still stopped"));
-    checkState(
-        overruled || !furthest.goesFurtherThan(best),
-        "%s holds more of the shard, so accept the loss there",
-        furthest.node());
   }
 
   private Stream<Holding> allKnown() {

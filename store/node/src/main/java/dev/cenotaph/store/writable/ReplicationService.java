@@ -55,11 +55,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   public void seed(Position from, StreamObserver<BackupPiece> stream) {
     WritableCopy copy = primaries.of(from.getShard());
     CopyContext context = copy.context();
-    boolean toCopy =
-        context.peers().isOtherCopy(Callers.require(Role.NODE).name(), from.getShard());
-    if (!toCopy) {
-      context.peers().requireReplica(from.getShard());
-    }
+    boolean toCopy = isCopyElseReplica(context, from.getShard());
     CopyIncarnation primary = admit(copy, toCopy);
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
@@ -83,6 +79,15 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             calls.release();
           }
         });
+  }
+
+  /** Throws PERMISSION_DENIED if the caller is neither. */
+  private static boolean isCopyElseReplica(CopyContext context, int shard) {
+    boolean copy = context.peers().isOtherCopy(Callers.require(Role.NODE).name(), shard);
+    if (!copy) {
+      context.peers().requireReplica(shard);
+    }
+    return copy;
   }
 
   private static boolean canSeed(CopyContext context, CopyIncarnation primary, LogMarker from)
@@ -123,7 +128,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   @Override
   public void inquire(Position shard, StreamObserver<OfferRequest> reply) {
     WritableCopy copy = primaries.of(shard.getShard());
-    copy.context().peers().requireCopy(shard.getShard());
+    isCopyElseReplica(copy.context(), shard.getShard());
     // It reads a file, and the upkeep thread may be busy for longer than the caller waits.
     CompletableFuture.supplyAsync(() -> copy.current().holding().withBackups(copy.context()))
         .thenApply(all -> Holding.furthest(all.stream()).orElseThrow())

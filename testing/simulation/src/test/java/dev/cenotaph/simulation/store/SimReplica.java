@@ -55,7 +55,7 @@ final class SimReplica implements SimRole, PrimaryLink {
     data = open;
     SimLoop loop = process.inbox().process().loop("follower");
     // Only a repair reads the lineage, and none is simulated.
-    follower = new Follower(loop, this, open, files, lineage -> {});
+    follower = new Follower(loop, this, open, files, served, lineage -> {});
     follower.start();
   }
 
@@ -67,7 +67,7 @@ final class SimReplica implements SimRole, PrimaryLink {
       return;
     }
     files.deleteThrough(data.applier().offset());
-    served.maintain(data, follower.silence());
+    served.maintain(data, follower);
     if (follower.diverged()) {
       world.require(
           host.shard().map(SimShard::lossAccepted).orElse(!host.primary().abandoned().isEmpty()),

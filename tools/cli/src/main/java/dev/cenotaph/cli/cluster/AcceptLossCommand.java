@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     name = "accept-loss",
     description = {
       "Repair a primary whose log is gone, or a shard of three copies that has stopped, from the replica, backup or data folder that goes furthest.",
-      "Writes that no surviving copy holds are lost for good. Erased subjects stay erased. The node and its replicas must be running.",
+      "Writes that no surviving copy holds are lost for good. Erased subjects stay erased. The node, the shard's other copies and its replicas must be running.",
       "On a replica that holds rows which its primary lacks: back those up, and follow the primary again."
     },
     footer = {
@@ -35,7 +35,7 @@ public final class AcceptLossCommand extends NodeCommand {
       names = "--without",
       paramLabel = "NODE",
       description =
-          "Do not wait for this replica. If it returns with more, it keeps its rows and does not follow.")
+          "Do not wait for this replica or copy. If it returns with more, it keeps those rows.")
   List<String> without = new ArrayList<>();
 
   @Option(
