@@ -1,0 +1,32 @@
+# A replica that restarted fell back by up to 30 s
+
+## Found by
+
+An earlier fault test, in which a replica offered offset 15 of over 1,200 to a repair. The second half is the replica's part of known-17.
+
+## How it showed
+
+A replica that crashed after its primary had lost its log gave the repair only its last checkpoint. One that restarted while its primary was down
+served older rows than it had served before.
+
+## Cause
+
+A replica has no log, and took a checkpoint only every 30 s. `reached.json` recorded that checkpoint, and not whether more had been served.
+
+## Fix
+
+The replica takes a checkpoint as soon as its stream breaks, or has been silent for 1 s. Before it applies a record beyond its checkpoint, it notes
+that in `reached.json`. After a crash with that note, it serves only once it has caught up, or has been told that it never can.
+
+A replica that crashes within about a second of its primary still falls back. That loses writes only if the primary's only disk is lost at the same
+time.
+
+## Test
+
+`ReplicaTest.whatItHasReceivedIsDurableOnceItsPrimaryIsAway` and `afterACrashItServesNothingOlderThanItHasServed`, with the mutants
+`replica-waits-for-its-checkpoint` and `replica-serves-the-past`.
+
+## Cost
+
+A replica that crashed in mid-stream neither serves nor purges while its primary is down. It still sweeps and confirms erasures. There is one more
+small synced write after each checkpoint, and `reached.json` has format 2. Speed not measured.
