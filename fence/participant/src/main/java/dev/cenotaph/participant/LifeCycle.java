@@ -279,6 +279,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         .setShard(identity.shard())
         .setDiskId(disk.id())
         .setWipedDiskId(disk.wipedId())
+        .setKeepsWriteOff(true)
         .setBootId(parts.bootId);
   }
 

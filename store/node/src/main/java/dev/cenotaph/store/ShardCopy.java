@@ -113,7 +113,7 @@ public final class ShardCopy implements Store, Closeable {
 
   @Override
   public <T> CompletableFuture<T> read(Query<T> query) {
-    return role.incarnation().read(confirmPrimary(), query);
+    return role.incarnation().read(confirmPrimary(), unlessOut(query));
   }
 
   @Override
@@ -123,7 +123,19 @@ public final class ShardCopy implements Store, Closeable {
     String loss = role.loss();
     return loss != null
         ? CompletableFuture.failedFuture(out(loss))
-        : role.incarnation().read(NOW, (engine, filter) -> engine.verifier().count(everyRow));
+        : role.incarnation()
+            .read(NOW, unlessOut((engine, filter) -> engine.verifier().count(everyRow)));
+  }
+
+  /** The barrier that lets a query through may be the one that tells of a write-off. */
+  private <T> Query<T> unlessOut(Query<T> query) {
+    return (engine, filter) -> {
+      String loss = role.loss();
+      if (loss != null) {
+        throw out(loss);
+      }
+      return query.run(engine, filter);
+    };
   }
 
   @Override
@@ -200,7 +212,7 @@ public final class ShardCopy implements Store, Closeable {
     synchronized (this) {
       nextBackup = null;
     }
-    return Io.call(role.incarnation()::backup).info();
+    return Io.call(role::backup).info();
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.replica.Replica;
 import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.writable.SeedSwap;
 import dev.cenotaph.store.writable.WritableCopies;
 import dev.cenotaph.store.writable.WritableCopy;
 import io.grpc.BindableService;
@@ -124,6 +125,7 @@ public final class StoreNode implements NodeCopies, Closeable {
             new AtomicReference<>(List.of()),
             upkeep,
             logSyncNanos);
+    SeedSwap.finish(context);
     context.data().tidy();
     NodeRole role = spec.primary() == null ? new WritableCopy(context) : new Replica(context);
     if (role instanceof WritableCopy primary) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a primary makes of the folders that it finds. */
 class RecoveryTest {
@@ -143,6 +145,51 @@ class RecoveryTest {
     node.put("ann", 0, 300);
     until(() -> node.store().status().logStartOffset() > 0);
     assertThat(MoreFiles.listFiles(node.layout().backups())).isNotEmpty();
+  }
+
+  @Test
+  void aLogOfLargeValuesIsTrimmedToo() throws Exception {
+    node = new TestNode(dir, StoreKind.BLOB);
+    node.serve(EAGER_TRIMMING);
+    // Their records are so small that one segment has room for them all.
+    for (int version = 0; version < 30 && node.store().status().logStartOffset() < 15; version++) {
+      node.upload("ann", "scan", "version");
+    }
+    node.store().backup().get();
+    node.store().backup().get();
+    until(() -> node.store().status().logStartOffset() >= 15);
+  }
+
+  @Test
+  void aBackupThatAReplicaIsSlowToFetchDoesNotHoldTheLogBack() throws Exception {
+    node.serve(EAGER_TRIMMING);
+    node.put("ann", 0, 5);
+    node.store().backup().get();
+    Runnable unpin = node.pinNewestBackup();
+    node.put("ann", 5, 150);
+    node.store().backup().get();
+    node.store().backup().get();
+
+    until(() -> node.store().status().logStartOffset() > 50);
+    unpin.run();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0001200012", "0004900049"})
+  void aPurgeGetsPastADamagedSegmentAndNothingIsLost(String damaged) throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 50);
+    node.put("bob", 50, 51);
+    TestNode.damage(node.layout().writes(), damaged);
+    node.erased.add("bob");
+    assertThatThrownBy(() -> node.purge(Throttle.NONE)).hasMessageContaining("is damaged");
+
+    until(() -> node.store().status().logStartOffset() > Integer.parseInt(damaged.substring(5)));
+    node.purge(Throttle.NONE);
+    node.close();
+    delete(node.layout().data());
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 50));
   }
 
   @Test

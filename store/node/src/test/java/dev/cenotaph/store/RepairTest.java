@@ -21,6 +21,8 @@ import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.store.log.Lineage;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -173,6 +175,12 @@ class RepairTest {
     assertThat(primary.custody().backups().backups()).hasSize(4);
 
     primary.close();
+    var now = new AtomicReference<>(Instant.now());
+    var leaping = new Backups(primary.config().cluster().store("main"), primary.layout(), now::get);
+    now.set(Instant.now().plus(Duration.ofDays(1000)));
+    leaping.prune();
+    assertThat(leaping.all()).map(Backup::folder).contains(further, aside);
+
     Backups stopped = primary.backups();
     for (Backup backup : stopped.all()) {
       backdate(backup.folder(), "backup.json", "taken_at_ms");
@@ -228,6 +236,26 @@ class RepairTest {
     primary.put("ann", 10, 12);
 
     assertAllHold("ann", keys(0, 12));
+  }
+
+  @Test
+  void aRepairThatWasCutShortDoesNotOutrankAReplicaThatHoldsMore() throws Exception {
+    loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
+    primary.start(NO_TRIMMING);
+    var data = new DataFolder(primary.layout().data());
+    var leftByRepair = new AtomicReference<Lineage>();
+    primary.onOpen = () -> leftByRepair.compareAndSet(null, data.lineage());
+    near.close();
+    primary.repair(new RepairOptions(null, List.of("near-0", "far-0")));
+    primary.close();
+    delete(primary.layout().writes());
+    data.restore(primary.backups().newest().orElseThrow());
+    data.keep(leftByRepair.get());
+
+    near.start(NO_TRIMMING);
+    far.start(NO_TRIMMING);
+    assertThat(primary.repair(RepairOptions.NONE).kept().node()).isEqualTo("far-0");
+    assertAllHold("ann", keys(0, 15));
   }
 
   private static void backdate(Path backup, String file, String field) {

@@ -129,6 +129,15 @@ class ReplicaTest {
   }
 
   @Test
+  void itsBackupHoldsEveryWriteThatWasConfirmedBefore() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    for (int rows = 10; rows < 15; rows++) {
+      primary.put("ann", rows, rows + 1);
+      assertThat(replica.store().backup().get().offset()).isEqualTo(rows + 1);
+    }
+  }
+
+  @Test
   void whatItHasReceivedIsDurableOnceItsPrimaryIsAway() throws Exception {
     startBoth(StoreKind.KEY_VALUE);
     primary.put("ann", 10, 15);

@@ -13,12 +13,15 @@ import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Sender;
+import dev.cenotaph.store.log.WriteLog;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,6 +138,46 @@ class ReseedTest {
             .value();
     try (InputStream bytes = stored.open()) {
       assertThat(bytes.readAllBytes()).isEqualTo(blob);
+    }
+  }
+
+  @Test
+  void aCrashWhileTheBackupIsSwappedInLosesNoLog() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, EAGER_TRIMMING);
+    TestNode absent = shard.followers().get(0);
+    write(5);
+    absent.awaitCaughtUpWith(shard.primary());
+    absent.store().backup().get();
+    absent.close();
+    long logId = logIdOf(absent);
+    writeUntilTrimmed();
+
+    // The swap waits for a backup that is being read, with the old log already gone.
+    var unpin = new CompletableFuture<Runnable>();
+    absent.onOpen = () -> unpin.complete(unpin.isDone() ? null : absent.pinNewestBackup());
+    shard.start(absent);
+    Path crashed = dir.resolve("crashed");
+    try {
+      Path trash = absent.layout().log().resolve("trash");
+      until(() -> !Files.exists(absent.layout().writes()) && !Files.exists(trash));
+      TestNode.copy(absent.home(), crashed);
+    } finally {
+      unpin.get().run();
+    }
+    absent.close();
+    TestNode.copy(crashed, absent.home());
+
+    shard.start(absent);
+    shard.awaitInSync(3);
+    absent.awaitCaughtUpWith(shard.primary());
+    assertThat(absent.count("ann")).isEqualTo(written);
+    absent.close();
+    assertThat(logIdOf(absent)).isEqualTo(logId);
+  }
+
+  private static long logIdOf(TestNode stopped) throws IOException {
+    try (WriteLog log = new WriteLog(stopped.layout().writeLog())) {
+      return log.id();
     }
   }
 

@@ -34,6 +34,10 @@ final class ScriptedFencing implements Fencing, Gate {
   /** What the authority keeps of one node. */
   static final class NodeRecord {
     volatile boolean reachable = true;
+
+    /** Runs as a read passes the gate. */
+    volatile Runnable onBarrier = () -> {};
+
     String node;
 
     /** Null if the node holds its shard's only copy. */
@@ -104,6 +108,7 @@ final class ScriptedFencing implements Fencing, Gate {
       return CompletableFuture.failedFuture(
           new GateClosedException(GateClosedException.Kind.UNVERIFIED, "closed"));
     }
+    record.onBarrier.run();
     ReadFilter filter = subject -> erased.contains(subject) ? Long.MAX_VALUE : 0;
     return CompletableFuture.completedFuture(filter).thenComposeAsync(work, loop);
   }

@@ -128,6 +128,81 @@ class StoppedShardTest {
   }
 
   @Test
+  void twoDisksThatArePutBackTogetherStopTheShard() throws Exception {
+    third.close();
+    shard.awaitInSync(2);
+    shard.close();
+    for (TestNode node : List.of(first, second)) {
+      TestNode.copy(node.home(), dir.resolve("old-" + node.name()));
+    }
+    shard.start(first, second);
+    TestNode primary = shard.primary();
+    primary.put("ann", 5, 10);
+    until(() -> primary.record.log.orElseThrow().getOffset() == 10);
+    shard.close();
+    for (TestNode node : List.of(first, second)) {
+      TestNode.copy(dir.resolve("old-" + node.name()), node.home());
+    }
+
+    shard.start(first, second, third);
+    assertThat(shard.awaitStopped())
+        .contains(primary.name() + " had confirmed writes up to offset 10");
+    acceptLoss(first);
+    shard.awaitInSync(3);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aFollowersBackupHoldsEveryWriteThatWasConfirmedBefore() throws Exception {
+    for (int rows = 5; rows < 10; rows++) {
+      first.put("ann", rows, rows + 1);
+      assertThat(third.store().backup().get().offset()).isEqualTo(rows + 1);
+    }
+  }
+
+  @Test
+  void aStoppedShardGivesTheReasonThatHoldsNow() throws Exception {
+    third.close();
+    shard.awaitInSync(2);
+    first.close();
+    second.loseDisk();
+    shard.start(second, third);
+    assertThat(shard.awaitStopped()).contains(first.name() + ", which does not answer");
+
+    shard.start(first);
+    until(
+        () ->
+            shard
+                .authority
+                .state()
+                .getStoppedBecause()
+                .contains(first.name() + ", which has restarted"));
+  }
+
+  @Test
+  void aCountIsRefusedIfItsOwnBarrierTellsOfTheWriteOff() {
+    third.record.onBarrier = () -> writeOff(third, true);
+    third.onOpen = () -> writeOff(third, false);
+    assertThatThrownBy(() -> third.count("ann")).hasMessageContaining("written off");
+  }
+
+  @Test
+  void twoCopiesThatAreWrittenOffTogetherAreWipedInTurn() throws Exception {
+    List<TestNode> both = List.of(second, third);
+    both.forEach(node -> node.onOpen = () -> writeOff(node, false));
+    shard.authority.edit(
+        state ->
+            both.forEach(
+                node -> state.getCopiesBuilder(shard.nodes.indexOf(node)).setWrittenOff(true)));
+
+    for (TestNode node : both) {
+      until(() -> DiskId.of(node.layout()).wipedId() != 0);
+    }
+    shard.awaitInSync(3);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
   void aWrittenOffDiskServesNothingAndIsWipedOnlyOnceOthersHoldItsWrites() throws Exception {
     third.loseDisk();
     first.put("ann", 5, 10);

@@ -1,6 +1,7 @@
 package dev.cenotaph.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -15,6 +16,7 @@ import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
@@ -28,6 +30,7 @@ import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
@@ -36,6 +39,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,6 +183,28 @@ final class TestNode implements AutoCloseable {
 
   StoreNode host() {
     return host;
+  }
+
+  /** Keeps the newest backup of a running node, as a call that sends it does. */
+  Runnable pinNewestBackup() {
+    Backups open = (Backups) custody().backups();
+    Backup pinned = open.pinNewest().orElseThrow();
+    return () -> open.unpin(pinned);
+  }
+
+  /** Holds up the engine until the result is run. */
+  Runnable hangEngine() {
+    var released = new CompletableFuture<Void>();
+    openStore.engineLoop().execute(released::join);
+    return () -> released.complete(null);
+  }
+
+  /** Writes a value that needs a side file, and is made of this text. */
+  void upload(String subject, String key, String text) throws Exception {
+    try (Upload upload = node.upload(subject, 1)) {
+      upload.append(ByteString.copyFromUtf8(text.repeat(Limits.VALUE_BYTES / text.length() + 1)));
+      assertThat(write(subject, key, upload.finish())).isEqualTo(ACCEPTED);
+    }
   }
 
   Custody custody() {
@@ -349,7 +375,10 @@ final class TestNode implements AutoCloseable {
           Files.isRegularFile(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
       if (bytes.contains(text)) {
         Files.writeString(
-            file, bytes.replace(text, "x".repeat(text.length())), StandardCharsets.ISO_8859_1);
+            file,
+            bytes.replace(text, "x".repeat(text.length())),
+            StandardCharsets.ISO_8859_1,
+            StandardOpenOption.WRITE);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Copy;
 import dev.cenotaph.authority.state.v1.Event;
@@ -32,6 +33,7 @@ record CopyLedger(
     ControlLedger controls,
     Function<Intent, Stamp> stamps) {
   private static final String REPLACED = "The node started on another disk";
+  private static final String RETURNED = "The disk came back after it was written off";
 
   /** Registers a copy in each of these places that has none. */
   Registration add(StoreCopies copies, List<Place> places, Intent intent) {
@@ -84,6 +86,9 @@ record CopyLedger(
         nodes.set(member, node.on(node.disk().record().toBuilder().setId(diskId)));
       } else {
         store = replace(copies, member, diskId, intent);
+        if (request.getKeepsWriteOff()) {
+          store = keepWriteOff(new StoreCopies(store), member, diskId, intent);
+        }
       }
     }
     return request.getWipedDiskId() == 0
@@ -107,14 +112,35 @@ record CopyLedger(
     return store.build();
   }
 
+  /**
+   * Writes a place's new copy off if its disk is an old one come back, so that its node wipes it. A
+   * shard's last copy has nothing to be rebuilt from, so it stays in service, and stays named.
+   */
+  private Registration keepWriteOff(StoreCopies copies, Member place, long diskId, Intent intent) {
+    Member fresh = Iterables.getLast(copies.all());
+    boolean returned =
+        copies.all(place.shard()).stream().anyMatch(old -> isUnwiped(old, place, diskId));
+    if (!returned || obstacle(copies, List.of(fresh)).isPresent()) {
+      return copies.store();
+    }
+    Registration.Builder store = copies.store().toBuilder();
+    WrittenOff off =
+        WrittenOff.newBuilder().setStamp(stamps.apply(intent)).setReason(RETURNED).build();
+    writeOff(copies, fresh, off, store);
+    return store.build();
+  }
+
+  private boolean isUnwiped(Member member, Member place, long diskId) {
+    return member.id().equals(place.id())
+        && member.writtenOff()
+        && member.copy().getWrittenOff().getWipedAtMs() == 0
+        && nodes.get(member).disk().id() == diskId;
+  }
+
   private Registration wiped(StoreCopies copies, Member place, long diskId, Intent intent) {
     Registration.Builder store = copies.store().toBuilder();
     for (Member member : copies.all(place.shard())) {
-      if (member.id().equals(place.id())
-          && member.writtenOff()
-          && !copies.present(place.shard()).contains(member)
-          && member.copy().getWrittenOff().getWipedAtMs() == 0
-          && nodes.get(member).disk().id() == diskId) {
+      if (isUnwiped(member, place, diskId) && !copies.present(place.shard()).contains(member)) {
         entry(copies, member, store).getWrittenOffBuilder().setWipedAtMs(intent.getAtMs());
         controls.events().add(event("disk_wiped", member, intent));
       }

@@ -17,7 +17,9 @@ import dev.cenotaph.protocol.v1.RestoreRecord;
 import dev.cenotaph.protocol.v1.WrittenOffDisk;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Builds one erasure's history in a store from its copies' progress and custody records. */
@@ -80,6 +82,7 @@ final class ErasureHistories {
     if (responsible.copies().all().size() == responsible.copies().counted().size()) {
       return Stream.empty();
     }
+    Set<Long> named = new HashSet<>();
     return responsible
         .all()
         .filter(Member::writtenOff)
@@ -88,7 +91,9 @@ final class ErasureHistories {
                 responsible.purgedAtMs(member) == 0
                     || of(responsible, member).getBackupsList().stream()
                         .anyMatch(backup -> backup.getScrubbedAtMs() == 0))
-        .map(member -> disk(member, responsible.state(member)));
+        .map(member -> disk(member, responsible.state(member)))
+        // A disk that came back was written off twice.
+        .filter(disk -> disk.getDiskId() == 0 || named.add(disk.getDiskId()));
   }
 
   /** Only for a copy that is written off. */

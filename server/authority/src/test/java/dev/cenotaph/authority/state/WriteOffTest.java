@@ -115,6 +115,22 @@ class WriteOffTest extends CopiesFixture {
   }
 
   @Test
+  void aReplacedDiskThatComesBackStaysWrittenOffUntilItIsWiped() {
+    register(1, 3);
+    start(onDisk(2, 555));
+    long id = erase();
+    confirm(0, 1, 2);
+
+    StartReply back = start(onDisk(2, 102).setKeepsWriteOff(true));
+    assertThat(back.getShard().getCopies(2).getWrittenOff()).isTrue();
+    StartReply wiped = start(onDisk(2, 777).setWipedDiskId(102).setKeepsWriteOff(true));
+
+    assertThat(wiped.getShard().getCopies(2).getWrittenOff()).isFalse();
+    assertThat(namedDisks(id)).containsExactly(102L, 555L);
+    assertThat(erasure(id).getWrittenOffDisks(0).getWipedAtMs()).isEqualTo(now);
+  }
+
+  @Test
   void anOnlyCopysNewDiskWritesOffTheOldOneAndConfirmsWhatThatHadNot() {
     register(1, 1);
     LogMark mark = LogMark.newBuilder().setEpochId(4).setOffset(9).build();

@@ -21,4 +21,9 @@ public interface CopyHost {
 
   /** Asks in the same way for a disk that was written off to be emptied. */
   void wipe();
+
+  /** Whether the engine or an upload has stood still for seconds, as when a disk hangs. */
+  default boolean isStuck() {
+    return false;
+  }
 }

@@ -6,6 +6,7 @@ import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.ChangeSink;
 import dev.cenotaph.store.log.GroupCommit;
@@ -22,6 +23,7 @@ import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.CopyMessage;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -156,10 +158,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
                   end -> replayer.skipTo(Math.max(end, replayer.offset())), loops.apply());
     }
     free.thenCompose(ready -> links.authority().knownTombstones())
-        .thenAccept(tombstones -> loop.execute(() -> takeRole(links, tombstones)));
+        .thenAcceptBoth(
+            links.registry().recordedLog(),
+            (tombstones, recorded) -> loop.execute(() -> takeRole(links, tombstones, recorded)));
   }
 
-  private void takeRole(Links links, Tombstones tombstones) {
+  private void takeRole(Links links, Tombstones tombstones, Optional<LogMark> recorded) {
     if (stopped) {
       return;
     }
@@ -180,7 +184,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
             loops,
             links.authority(),
             new LogApplier.Target(links.data(), sink, links.host()),
-            tombstones);
+            tombstones,
+            new CommitMarks(
+                links.registry(),
+                recorded.orElse(LogMark.getDefaultInstance()),
+                PrimaryLog.markInterval(identity.store().shards()),
+                loop.nanos()));
     var taken = new CopyRole(context, state);
     if (acceptsLoss) {
       taken.election().acceptLoss();

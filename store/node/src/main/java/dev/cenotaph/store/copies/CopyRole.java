@@ -40,7 +40,8 @@ final class CopyRole implements Election.Owner {
       CopyLoops loops,
       ShardChannel authority,
       LogApplier.Target target,
-      Tombstones tombstones) {}
+      Tombstones tombstones,
+      CommitMarks marks) {}
 
   private final Messenger peers;
   private final Loop loop;
@@ -48,6 +49,7 @@ final class CopyRole implements Election.Owner {
   private final CopyHost host;
   private final PrimaryWatch watch;
   private final Election election;
+  private final CommitMarks marks;
   private final @Nullable LogKeeper keeper;
 
   private volatile ShardState state;
@@ -64,6 +66,7 @@ final class CopyRole implements Election.Owner {
     loop = context.loops().control();
     authority = context.authority();
     host = context.target().host();
+    marks = context.marks();
     state = first;
     epoch = first.getEpoch();
     watch = new PrimaryWatch(loop::nanos);
@@ -124,7 +127,7 @@ final class CopyRole implements Election.Owner {
 
   @Override
   public Stance stance() {
-    Stance.Builder stance = keeper == null ? Stance.newBuilder() : keeper.stance();
+    Stance.Builder stance = keeper == null ? marks.addTo(Stance.newBuilder()) : keeper.stance();
     return stance.setHearsPrimary(primary() != null).build();
   }
 

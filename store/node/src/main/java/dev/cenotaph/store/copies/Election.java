@@ -82,6 +82,10 @@ final class Election {
 
   private boolean acceptsLoss;
   private boolean reporting;
+
+  /** The last of its own reasons that this copy has seen in the state. */
+  private @Nullable String reported;
+
   private long gapSinceNanos;
   private volatile @Nullable String gap;
 
@@ -104,6 +108,7 @@ final class Election {
   void rest() {
     stances.clear();
     gap = null;
+    reported = null;
     acceptsLoss = false;
   }
 
@@ -131,7 +136,7 @@ final class Election {
     if (!alone && peers.self().getLogId() != 0 && wins(own, leaderless)) {
       claim();
     } else if (leaderless.size() > stances.size()) {
-      noteGap(coverage(leaderless).gap(), alone);
+      noteGap(gapAmong(leaderless), alone);
     }
   }
 
@@ -205,7 +210,7 @@ final class Election {
       rest();
       wonAtVersion = owner.state().getVersion();
       owner.won(claimed);
-    } else if (coverage(seals.values()).isComplete()) {
+    } else if (gapAmong(seals.values()) == null) {
       stage = Stage.IDLE;
       stances.clear();
       Answer best = best(seals.values()).orElseThrow();
@@ -219,7 +224,9 @@ final class Election {
     List<Answer> noBetter =
         answers.stream().filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0).toList();
     boolean wonBefore = wonAtVersion == owner.state().getVersion();
-    return acceptsLoss || wonBefore || (mayLead() && coverage(noBetter).isComplete());
+    return acceptsLoss
+        || wonBefore
+        || (mayLead() && coverage(noBetter).isComplete() && shortfall(own, answers) == null);
   }
 
   /**
@@ -231,22 +238,46 @@ final class Election {
     return set.size() != 1 || peers.isOnly(set);
   }
 
+  private @Nullable String gapAmong(Collection<Answer> answers) {
+    String uncovered = coverage(answers).gap();
+    return uncovered == null ? shortfall(best(answers).orElseThrow(), answers) : uncovered;
+  }
+
+  /** How a log is known to lack committed writes, or null. See {@link CommitMarks}. */
+  private static @Nullable String shortfall(Answer log, Collection<Answer> answers) {
+    for (Answer each : answers) {
+      Stance led =
+          Stance.newBuilder()
+              .setLogEpoch(each.stance().getLedEpoch())
+              .setLogEnd(each.stance().getLedEnd())
+              .build();
+      if (BY_LOG.compare(log.stance(), led) < 0) {
+        return "%s had confirmed writes up to offset %d, and no copy that answers has them all. Their disks may have been put back"
+            .formatted(each.from().getNode(), led.getLogEnd());
+      }
+    }
+    return null;
+  }
+
   private Coverage coverage(Collection<Answer> answers) {
     return new Coverage(owner.state(), answers.stream().map(Answer::from).toList());
   }
 
   /** A copy that hears nobody may be the one that is cut off, so it does not stop the shard. */
   private void noteGap(@Nullable String now, boolean alone) {
-    if (gap == null || now == null) {
+    String reason = now == null && alone ? "No other copy of the shard answers" : now;
+    if (gap == null
+        || now == null
+        || (!now.equals(gap) && !owner.state().getStoppedBecause().isEmpty())) {
       gapSinceNanos = loop.nanos();
     }
-    gap = now == null && alone ? "No other copy of the shard answers" : now;
+    gap = reason;
     ShardState state = owner.state();
     boolean speaksForShard = !alone || state.getPrimary().equals(peers.self().getNode());
     if (gap != null
         && speaksForShard
         && !reporting
-        && state.getStoppedBecause().isEmpty()
+        && isNews(gap, state)
         && loop.nanos() - gapSinceNanos > STOPPED_AFTER_NANOS) {
       LOG.error("Shard {} has stopped. {}", peers.shard(), gap);
       reporting = true;
@@ -254,5 +285,12 @@ final class Election {
           .change(ShardChange.newBuilder().setStoppedBecause(gap))
           .thenRun(() -> reporting = false);
     }
+  }
+
+  /** A copy gives each reason once, so two that hear different nodes do not take turns for ever. */
+  private boolean isNews(String reason, ShardState state) {
+    String standing = state.getStoppedBecause();
+    reported = standing.equals(reason) ? reason : reported;
+    return standing.isEmpty() || !reason.equals(reported);
   }
 }

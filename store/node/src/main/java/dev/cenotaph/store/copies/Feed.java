@@ -1,10 +1,11 @@
 package dev.cenotaph.store.copies;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.store.log.Frame;
-import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogReader;
+import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.CopyMessage;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -49,6 +51,7 @@ final class Feed {
     READING,
     AWAITING_ROOM,
     LIVE,
+    FAILED,
     STOPPED
   }
 
@@ -61,7 +64,7 @@ final class Feed {
   private long sentThrough;
   private long bytesSent;
   private long bytesTaken;
-  private long damagedThrough;
+  private long failedAfter = -1;
   private double allowanceBytes;
   private long allowanceNanos;
   private final Queue<Frame> unsentFrames = new ArrayDeque<>();
@@ -92,7 +95,7 @@ final class Feed {
         Greeting.newBuilder()
             .setStream(stream)
             .addAllLineage(log.lineage().toMessages())
-            .setLogStart(Math.max(log.startOffset(), damagedThrough));
+            .setLogStart(log.soundStartOffset());
     send(CopyMessage.newBuilder().setGreeting(greeting));
   }
 
@@ -118,6 +121,9 @@ final class Feed {
       if (sentThrough == source.recent().end()) {
         mode = Mode.LIVE;
       } else {
+        long current = stream;
+        long after = sentThrough;
+        source.loop().execute(() -> checkFirstFrame(current, after));
         startReading();
       }
     } else if (mode == Mode.AWAITING_ROOM && hasRoom()) {
@@ -132,9 +138,9 @@ final class Feed {
   }
 
   /** Says that the log has a new frame, which is already among the recent ones. */
-  void offer(Frame frame, boolean hasSideFiles) {
+  void offer(Frame frame, boolean hasSideFiles, long sideBytes) {
     if (mode != Mode.LIVE) {
-      allowanceBytes += frame.records().size();
+      allowanceBytes += frame.records().size() + sideBytes;
     } else if (hasSideFiles || !hasRoom()) {
       startReading();
     } else {
@@ -156,6 +162,17 @@ final class Feed {
     mode = Mode.READING;
     long current = stream;
     source.loop().execute(() -> step(current));
+  }
+
+  /** A follower that is sent a damaged side file only asks for a new stream, which starts there. */
+  private void checkFirstFrame(long ofStream, long after) {
+    try (LogReader first = log.readAfter(after)) {
+      for (Frame frame : Iterables.limit(first.read(), 1)) {
+        RecordCodec.decode(frame, log.valueFiles(), new ArrayList<>());
+      }
+    } catch (IOException | UncheckedIOException e) {
+      failed(ofStream, after, e);
+    }
   }
 
   /** Reads and sends one delivery, on the feed loop. */
@@ -184,8 +201,7 @@ final class Feed {
         }
       }
     } catch (IOException | UncheckedIOException e) {
-      closeReader();
-      source.loop().schedule(PAUSE.multipliedBy(10), () -> failed(ofStream, after, e));
+      failed(ofStream, after, e);
     }
   }
 
@@ -220,7 +236,10 @@ final class Feed {
   private boolean isAheadOfPace() {
     long now = source.loop().nanos();
     allowanceBytes =
-        Math.min(WINDOW_BYTES, allowanceBytes + REBUILD_BYTES_PER_S * (now - allowanceNanos) / 1e9);
+        Math.max(
+            allowanceBytes,
+            Math.min(
+                WINDOW_BYTES, allowanceBytes + REBUILD_BYTES_PER_S * (now - allowanceNanos) / 1e9));
     allowanceNanos = now;
     return allowanceBytes < 0 && paced.getAsBoolean();
   }
@@ -261,15 +280,32 @@ final class Feed {
     return reader.read();
   }
 
-  /** A purge or a trim may have removed what was needed, and a new stream then does without. */
+  /**
+   * A purge or a trim may have removed what was needed, and a new stream then does without. If that
+   * fails at the same place, the follower is told to fetch a backup.
+   */
   private void failed(long ofStream, long after, Exception why) {
-    LOG.warn("Cannot send the log after offset {} to {}: {}", after, node, why.toString());
+    closeReader();
     synchronized (source.lock()) {
-      if (why instanceof LogDamagedException) {
-        damagedThrough = Math.max(damagedThrough, after + 1);
+      if (!isReading(ofStream)) {
+        return;
       }
-      lost(ofStream);
+      LOG.warn("Cannot send the log after offset {} to {}: {}", after, node, why.toString());
+      if (failedAfter == after) {
+        log.damagedAfter(after);
+      }
+      failedAfter = after;
+      mode = Mode.FAILED;
     }
+    source
+        .loop()
+        .schedule(
+            PAUSE.multipliedBy(10),
+            () -> {
+              synchronized (source.lock()) {
+                lost(ofStream);
+              }
+            });
   }
 
   private void closeReader() {

@@ -13,6 +13,8 @@ final class Fitness {
   /** Ticks are counted, so that a primary which was paused does not blame the authority. */
   private static final int CUT_OFF_TICKS = 50;
 
+  private static final int STUCK_TICKS = 20;
+
   /** Longer than the gap between an idle node's barriers, so a follower's word is worth having. */
   private static final long WITH_AUTHORITY_NANOS = Duration.ofMillis(700).toNanos();
 
@@ -28,15 +30,18 @@ final class Fitness {
   private final WriteLog log;
   private final ShardChannel authority;
   private final String node;
+  private final CopyHost host;
   private long slowTicks;
   private int cutOffTicks;
+  private int stuckTicks;
   private long durableOffset;
 
-  Fitness(Leader leader, WriteLog log, ShardChannel authority, String node) {
+  Fitness(Leader leader, WriteLog log, CopyRole.Context copy) {
     this.leader = leader;
     this.log = log;
-    this.authority = authority;
-    this.node = node;
+    authority = copy.authority();
+    host = copy.target().host();
+    node = copy.peers().self().getNode();
   }
 
   /** To be called at each tick. */
@@ -47,9 +52,12 @@ final class Fitness {
     slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & LAST_TICKS;
     durableOffset = log.durableOffset();
     cutOffTicks = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0 ? cutOffTicks + 1 : 0;
+    stuckTicks = host.isStuck() ? stuckTicks + 1 : 0;
     String why = null;
     if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
       why = "its disk is slow";
+    } else if (stuckTicks >= STUCK_TICKS) {
+      why = "its engine or an upload stands still";
     } else if (cutOffTicks >= CUT_OFF_TICKS) {
       why = "it cannot reach the authority";
     } else if (Messenger.isWrittenOff(state, node)) {

@@ -11,6 +11,7 @@ import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.v1.CopyMessage;
 import dev.cenotaph.store.v1.Heartbeat;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,11 +76,12 @@ final class Leader {
 
   private void publish(Frame frame) {
     boolean hasSideFiles = log.valueFiles().newest() > frame.after();
+    long sideBytes = hasSideFiles ? log.valueFiles().bytesAfter(frame.after()) : 0;
     long reached;
     synchronized (this) {
       source.recent().add(frame);
       reads.sending(frame.last(), clock.nanos());
-      followers.values().forEach(each -> each.feed().offer(frame, hasSideFiles));
+      followers.values().forEach(each -> each.feed().offer(frame, hasSideFiles, sideBytes));
       reached = count();
     }
     writer.replicated(reached);
@@ -223,7 +225,15 @@ final class Leader {
                     && (isMember(follower) || stateOf(follower).isReady()));
     boolean sole = peers.isOnly(rule.accepted());
     if (chosen.isEmpty() && !sole) {
-      chosen = keepingUp(follower -> true);
+      chosen = keepingUp(follower -> !Messenger.isWrittenOff(state, follower.getNode()));
+    }
+    if (chosen.isEmpty() && !sole) {
+      // A disk that is written off is wiped only once it has left the set, so one must do.
+      chosen =
+          keepingUp(follower -> true).stream()
+              .sorted(Comparator.comparing(follower -> !isMember(follower)))
+              .limit(1)
+              .toList();
     }
     if (chosen.isEmpty() && !sole) {
       return null;

@@ -66,7 +66,7 @@ final class LeaderTerm {
       return;
     }
     leader = made;
-    fitness = new Fitness(made, keeper.log, keeper.context.authority(), peers.self().getNode());
+    fitness = new Fitness(made, keeper.log, keeper.context);
     heard();
   }
 
@@ -123,6 +123,10 @@ final class LeaderTerm {
     }
     now.passReads();
     review(now);
+    // A primary that is alone in the set keeps the record by itself.
+    if (serving && copy.state().getInSyncCount() > 1) {
+      keeper.context.marks().tick(keeper.log, loop.nanos());
+    }
     // It leads on until it is sealed, since the follower may be no better off.
     Fitness.HandOver handOver = Objects.requireNonNull(fitness).judge(copy.state());
     if (handOver != null) {

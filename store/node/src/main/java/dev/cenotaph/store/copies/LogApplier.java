@@ -31,7 +31,8 @@ final class LogApplier {
   /** An engine replays this many records in about a second. */
   private static final long READY_WITHIN_RECORDS = 200_000;
 
-  private static final long OPENS_WITHIN_RECORDS = 10_000;
+  /** A number of records would not do, since each may be a large blob. */
+  private static final long OPENS_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Loop loop;
   private final WriteLog log;
@@ -51,6 +52,11 @@ final class LogApplier {
   private boolean standingAside;
   private boolean awaitingRoom;
 
+  /** How far the primary had committed at a moment since the start. */
+  private long goal = UNKNOWN;
+
+  private long goalAtNanos;
+
   private record HandOff(long epochId, CompletableFuture<Void> done) {}
 
   /** What it applies records to. */
@@ -68,9 +74,9 @@ final class LogApplier {
     applied = submitted;
   }
 
-  /** Whether the data has caught up once, and is not far behind now. */
+  /** Whether the data has caught up once, and is neither far behind nor stuck now. */
   boolean isReady() {
-    return data.opened() && primaryCommitted - applied < READY_WITHIN_RECORDS;
+    return data.opened() && primaryCommitted - applied < READY_WITHIN_RECORDS && !host.isStuck();
   }
 
   /** The engine holds the log up to here, unless the copy leads. */
@@ -148,11 +154,18 @@ final class LogApplier {
     }
   }
 
-  /** Under load the data never quite reaches the primary's. */
+  /** Under load the data never quite reaches the primary's, so it opens on what that had lately. */
   private void openIfNearPrimary() {
-    long target = primaryCommitted;
-    if (target != UNKNOWN && !data.opened() && target - replayer.offset() < OPENS_WITHIN_RECORDS) {
+    long committed = primaryCommitted;
+    if (committed == UNKNOWN || data.opened() || replayer.offset() < goal) {
+      return;
+    }
+    if (replayer.offset() >= committed
+        || (goal != UNKNOWN && loop.nanos() - goalAtNanos < OPENS_WITHIN_NANOS)) {
       replayer.applied().thenRun(data::open);
+    } else {
+      goal = committed;
+      goalAtNanos = loop.nanos();
     }
   }
 

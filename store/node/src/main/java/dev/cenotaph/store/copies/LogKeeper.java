@@ -60,7 +60,11 @@ final class LogKeeper {
   }
 
   Stance.Builder stance() {
-    return Stance.newBuilder().setLogEpoch(log.epochNumber()).setLogEnd(log.durableOffset());
+    return context
+        .marks()
+        .addTo(Stance.newBuilder())
+        .setLogEpoch(log.epochNumber())
+        .setLogEnd(log.durableOffset());
   }
 
   /** The stance after every frame of an earlier epoch that is being logged, on the control loop. */

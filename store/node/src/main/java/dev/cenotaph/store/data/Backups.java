@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,12 +76,23 @@ public final class Backups implements BackupCatalog {
   private final Multiset<Backup> pinned = HashMultiset.create();
   private long lastNumber;
 
+  private final InstantSource clock;
+  private final long openedAtMs;
+  private final long openedAtNanos = System.nanoTime();
+
   /** Changes a copy of a backup's snapshot. */
   interface Edit {
     void apply(Path copy) throws IOException;
   }
 
   public Backups(StoreSpec store, Layout layout) throws IOException {
+    this(store, layout, InstantSource.system());
+  }
+
+  /** The clock says when a backup has expired. */
+  public Backups(StoreSpec store, Layout layout, InstantSource clock) throws IOException {
+    this.clock = clock;
+    openedAtMs = clock.millis();
     root = layout.backups();
     retention = store.schedule().backupRetention();
     blobs = store.kind() == StoreKind.BLOB;
@@ -153,6 +167,12 @@ public final class Backups implements BackupCatalog {
   /** Those that are not set aside, oldest first. */
   public synchronized List<Backup> restorable() {
     return oldestFirst.stream().filter(each -> !setAsideAtMs.containsKey(each.folder())).toList();
+  }
+
+  /** Those that newer ones have replaced, and that go once nothing reads them. */
+  public List<Backup> displaced() {
+    List<Backup> restorable = restorable();
+    return restorable.subList(0, Math.max(0, restorable.size() - RETAINED));
   }
 
   public Optional<Backup> newest() {
@@ -241,6 +261,7 @@ public final class Backups implements BackupCatalog {
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
     Path folder = root.resolve("%010d".formatted(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
+    Backup backup;
     try {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
@@ -249,14 +270,31 @@ public final class Backups implements BackupCatalog {
       if (aside) {
         markAside(draft());
       }
-      DurableFiles.rename(draft(), folder);
+      backup = publish(folder);
     } finally {
       FileTrees.delete(draft());
     }
-    Backup backup = Backup.read(folder, retention);
-    add(backup);
     prune();
     return backup;
+  }
+
+  /** A folder that stayed without being listed would escape every scrub and certificate. */
+  private Backup publish(Path folder) throws IOException {
+    try {
+      DurableFiles.rename(draft(), folder);
+      Backup backup = Backup.read(folder, retention);
+      add(backup);
+      return backup;
+    } catch (IOException | RuntimeException e) {
+      try {
+        if (!Files.exists(draft())) {
+          Folders.retire(folder);
+        }
+      } catch (IOException again) {
+        Fatal.halt("Cannot remove a backup that has failed", again);
+      }
+      throw e;
+    }
   }
 
   /**
@@ -319,13 +357,19 @@ public final class Backups implements BackupCatalog {
     }
   }
 
+  /** Rows that exist nowhere else do not go merely because the time of day has leapt. */
+  private synchronized boolean hasExpired(Backup backup) {
+    long nowMs = clock.millis();
+    long steadyMs = openedAtMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedAtNanos);
+    return expiryOf(backup)
+        <= (setAsideAtMs.containsKey(backup.folder()) ? Math.min(nowMs, steadyMs) : nowMs);
+  }
+
   private synchronized List<Backup> due() {
-    long nowMs = System.currentTimeMillis();
-    List<Backup> restorable = restorable();
-    List<Backup> displaced = restorable.subList(0, Math.max(0, restorable.size() - RETAINED));
+    List<Backup> displaced = displaced();
     Backup needed = needsOne ? newest().orElse(null) : null;
     for (Backup backup : all()) {
-      if ((displaced.contains(backup) || expiryOf(backup) <= nowMs)
+      if ((displaced.contains(backup) || hasExpired(backup))
           && !backup.equals(needed)
           && pinned.stream().noneMatch(pin -> pin.folder().equals(backup.folder()))) {
         oldestFirst.remove(backup);
@@ -341,7 +385,7 @@ public final class Backups implements BackupCatalog {
     return !leaving.isEmpty();
   }
 
-  /** Keeps the newest backup, and so the log that follows it, until it is {@link #unpin}ned. */
+  /** Keeps the newest backup until it is {@link #unpin}ned. */
   public synchronized Optional<Backup> pinNewest() {
     Optional<Backup> newest = newest();
     newest.ifPresent(pinned::add);

@@ -2,8 +2,10 @@ package dev.cenotaph.store.data;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
@@ -66,6 +68,15 @@ public record DataFolder(Path root) {
   /** The marker of what is ready for {@link #swapIn}. */
   public LogMarker incomingMarker() throws IOException {
     return JournaledEngine.markerOf(incoming());
+  }
+
+  /** Gives what is ready for {@link #swapIn} another marker, and makes all of it durable. */
+  public void relabelIncoming(LogMarker marker, StoreKind kind) throws IOException {
+    Folders.sync(incoming());
+    try (JournaledEngine engine = JournaledEngine.open(incoming(), Engines.of(kind))) {
+      engine.checkpoint(marker);
+    }
+    DurableFiles.sync(root);
   }
 
   public void swapIn() throws IOException {

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.DiskIdentity;
 import dev.cenotaph.protocol.Formats;
@@ -16,23 +17,34 @@ import org.slf4j.LoggerFactory;
 /**
  * A random number in a copy's log folder, by which the authority tells a new disk from an old one.
  * A restore leaves it alone. If the data or the backups are on another file system, they have the
- * number too, so replacing any one of a copy's disks gives it a new one.
+ * number too, so replacing any one of a copy's disks gives it a new one. So does taking one away,
+ * since the log's file says which folders were apart.
  */
-public record DiskId(int format, long id, long wipedId) {
-  private static final int FORMAT = 1;
+public record DiskId(int format, long id, long wipedId, boolean dataApart, boolean backupsApart) {
+  private static final int FORMAT = 2;
   private static final String FILE = "disk.json";
 
   public DiskId {
-    Formats.check(format, FORMAT);
+    Formats.check(format == 1 ? FORMAT : format, FORMAT);
   }
 
   /** Draws one unless all the folders agree. It is never 0. */
   public static DiskIdentity of(Layout layout) throws IOException {
     DiskId kept = read(layout.log());
-    for (Path folder : onOtherDisks(layout)) {
-      kept = kept != null && kept.equals(read(folder)) ? kept : null;
+    if (kept == null) {
+      return draw(layout, 0);
     }
-    return kept == null ? draw(layout, 0) : new DiskIdentity(kept.id(), kept.wipedId());
+    DiskId now = placed(layout, kept.id(), kept.wipedId());
+    for (Path folder : Iterables.concat(kept.apart(layout), now.apart(layout))) {
+      DiskId found = read(folder);
+      if (found == null || found.id() != kept.id()) {
+        return draw(layout, 0);
+      }
+    }
+    if (!now.equals(kept)) {
+      now.write(layout.log());
+    }
+    return new DiskIdentity(kept.id(), kept.wipedId());
   }
 
   /** Says that every file that held a row has been deleted. */
@@ -46,12 +58,9 @@ public record DiskId(int format, long id, long wipedId) {
   }
 
   private static DiskIdentity draw(Layout layout, long wipedId) throws IOException {
-    var drawn = new DiskId(FORMAT, new SecureRandom().nextLong(1, Long.MAX_VALUE), wipedId);
-    List<Path> folders = onOtherDisks(layout);
-    folders.add(layout.log());
-    for (Path folder : folders) {
-      JsonFiles.write(new FolderDisk(folder), FILE, drawn);
-    }
+    DiskId drawn = placed(layout, new SecureRandom().nextLong(1, Long.MAX_VALUE), wipedId);
+    drawn.apart(layout).forEach(drawn::write);
+    drawn.write(layout.log());
     return new DiskIdentity(drawn.id(), wipedId);
   }
 
@@ -65,12 +74,27 @@ public record DiskId(int format, long id, long wipedId) {
     }
   }
 
-  private static List<Path> onOtherDisks(Layout layout) throws IOException {
+  private void write(Path folder) {
+    JsonFiles.write(new FolderDisk(folder), FILE, this);
+  }
+
+  private static DiskId placed(Layout layout, long id, long wipedId) throws IOException {
+    var ofLog = Files.getFileStore(layout.log());
+    return new DiskId(
+        FORMAT,
+        id,
+        wipedId,
+        !Files.getFileStore(layout.data()).equals(ofLog),
+        !Files.getFileStore(layout.backups()).equals(ofLog));
+  }
+
+  private List<Path> apart(Layout layout) {
     List<Path> folders = new ArrayList<>();
-    for (Path folder : List.of(layout.data(), layout.backups())) {
-      if (!Files.getFileStore(folder).equals(Files.getFileStore(layout.log()))) {
-        folders.add(folder);
-      }
+    if (dataApart) {
+      folders.add(layout.data());
+    }
+    if (backupsApart) {
+      folders.add(layout.backups());
     }
     return folders;
   }

@@ -36,6 +36,9 @@ public interface NodeRole extends Closeable {
   /** On the upkeep thread. */
   RepairReport acceptLoss(RepairOptions options) throws IOException;
 
+  /** Takes an operator's backup, on the upkeep thread. */
+  Backup backup() throws IOException;
+
   /** Called often on the upkeep thread. */
   void maintain() throws IOException;
 

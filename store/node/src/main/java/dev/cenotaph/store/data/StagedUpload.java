@@ -45,13 +45,18 @@ public final class StagedUpload implements Upload, Staging.Open {
     }
     small = small.concat(piece);
     if (size > Limits.VALUE_BYTES) {
-      if (file == null) {
-        file = new CheckedOutputStream(Files.newOutputStream(path), new CRC32C());
-      }
-      small.writeTo(file);
+      file = staging.onDisk(this::spill);
       small = ByteString.EMPTY;
     }
     return true;
+  }
+
+  private CheckedOutputStream spill() throws IOException {
+    if (file == null) {
+      file = new CheckedOutputStream(Files.newOutputStream(path), new CRC32C());
+    }
+    small.writeTo(file);
+    return file;
   }
 
   @Override
@@ -60,7 +65,8 @@ public final class StagedUpload implements Upload, Staging.Open {
       return new Value.InMemory(small);
     }
     file.close();
-    Value value = Staging.seal(path, (int) file.getChecksum().getValue());
+    int crc = (int) file.getChecksum().getValue();
+    Value value = staging.onDisk(() -> Staging.seal(path, crc));
     file = null;
     return value;
   }

@@ -3,13 +3,18 @@ package dev.cenotaph.store.data;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Staging {
   private final Path folder;
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
+  private final Map<Thread, Long> writingSinceNanos = new ConcurrentHashMap<>();
 
   /** Opens the folder, and removes what an earlier process left there. */
   public Staging(Path folder) throws IOException {
@@ -50,6 +56,32 @@ public final class Staging {
       }
     }
     DurableFiles.sync(folder);
+  }
+
+  /**
+   * Runs an upload's write or sync. The log is on the same disk, so a failure ends the process as
+   * the log's own would, unless it is no fault of the disk.
+   */
+  <T> T onDisk(Io.Call<T> step) throws IOException {
+    writingSinceNanos.put(Thread.currentThread(), System.nanoTime());
+    try {
+      return step.call();
+    } catch (IOException e) {
+      if (!(e instanceof ClosedChannelException)
+          && !String.valueOf(e.getMessage()).contains("Too many open files")) {
+        Fatal.halt("Cannot write an upload", e);
+      }
+      throw e;
+    } finally {
+      writingSinceNanos.remove(Thread.currentThread());
+    }
+  }
+
+  /** For how long the slowest write or sync under way has taken. */
+  public Duration standstill() {
+    long now = System.nanoTime();
+    return Duration.ofNanos(
+        writingSinceNanos.values().stream().mapToLong(since -> now - since).max().orElse(0));
   }
 
   public Path newPath() {

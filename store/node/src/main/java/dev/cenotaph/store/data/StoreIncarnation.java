@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreIncarnation implements OpenData, Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
+  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(20);
   private static final int READERS = Math.min(8, 2 * Runtime.getRuntime().availableProcessors());
 
   private final CopyContext context;
@@ -270,6 +271,19 @@ public final class StoreIncarnation implements OpenData, Closeable {
           GateClosedException.Kind.QUARANTINED, "The node's data has not caught up");
     }
     return backupAsItIs();
+  }
+
+  /** Waits until the engine has another copy's log up to here, or throws if that takes long. */
+  public void awaitApplied(long offset) {
+    long deadline = System.nanoTime() + CATCH_UP_PATIENCE.toNanos();
+    while (opened && applier.offset() < offset) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new GateClosedException(
+            GateClosedException.Kind.OVERLOADED,
+            "This copy is far behind its primary. Ask again, or back up the primary");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
   }
 
   /** On the upkeep thread, for data that is known to be worth keeping though it may not serve. */

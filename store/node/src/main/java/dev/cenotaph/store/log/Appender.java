@@ -27,7 +27,11 @@ final class Appender implements AutoCloseable {
 
   private static final long BUSY_BYTES_PER_S = 8 << 20;
 
+  /** Side files go only with their segment, so one ends when they would fill this many. */
+  private static final int SEGMENTS_OF_SIDE_FILES = 8;
+
   private final SegmentIndex segments;
+  private final ValueFiles files;
   private final long maxSegmentBytes;
   private final Loop preparer;
   private final AtomicReference<@Nullable SegmentFile> spare = new AtomicReference<>();
@@ -43,11 +47,17 @@ final class Appender implements AutoCloseable {
   /** Held while a segment is prepared, so that a cut cannot delete the ones before it meanwhile. */
   private final Object preparing = new Object();
 
-  Appender(SegmentIndex segments, SegmentIndex.Tail tail, long maxSegmentBytes, Loop preparer)
+  Appender(
+      SegmentIndex segments,
+      ValueFiles files,
+      SegmentIndex.Tail tail,
+      long maxSegmentBytes,
+      Loop preparer)
       throws IOException {
     this.preparer = preparer;
     rolledAtNanos = preparer.nanos();
     this.segments = segments;
+    this.files = files;
     this.maxSegmentBytes = maxSegmentBytes;
     file = segments.cutAt(tail);
     continueFrom(tail);
@@ -65,7 +75,7 @@ final class Appender implements AutoCloseable {
 
   /** Writes and syncs a frame whose records start after room for a header in {@code buffer}. */
   synchronized void append(byte[] buffer, int length, long last, long fencePosition) {
-    if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes) {
+    if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes || isFullOfSideFiles()) {
       roll();
     }
     int crc = Checksum.of(ByteBuffer.wrap(buffer, SegmentFile.FRAME_HEADER_BYTES, length));
@@ -77,7 +87,7 @@ final class Appender implements AutoCloseable {
   /** Writes another copy's frames, which must continue this log, with one sync for them all. */
   synchronized void append(List<Frame> frames) {
     byte[] bytes = file.encodeTogether(frames);
-    if (position + bytes.length > preparedBytes) {
+    if (position + bytes.length > preparedBytes || isFullOfSideFiles()) {
       roll();
     }
     file.write(bytes, position);
@@ -125,12 +135,19 @@ final class Appender implements AutoCloseable {
     return offset;
   }
 
+  private boolean isFullOfSideFiles() {
+    long start = segments.lastStart();
+    return files.newest() > start
+        && files.bytesAfter(start) / SEGMENTS_OF_SIDE_FILES >= maxSegmentBytes;
+  }
+
   private void roll() {
     // An empty segment is never left, because a start takes a gap between frames for damage.
     SegmentFile next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
     if (next != null) {
       long now = preparer.nanos();
-      boolean busy = position > BUSY_BYTES_PER_S * ((now - rolledAtNanos) / 1e9);
+      boolean busy =
+          isFullOfSideFiles() || position > BUSY_BYTES_PER_S * ((now - rolledAtNanos) / 1e9);
       rolledAtNanos = now;
       file.close();
       file = next;

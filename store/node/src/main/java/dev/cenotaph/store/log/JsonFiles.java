@@ -32,7 +32,9 @@ public final class JsonFiles {
   private JsonFiles() {}
 
   /**
-   * @throws DamagedException if the file is there but damaged
+   * Reads a file, if it is there.
+   *
+   * @throws DamagedException if it is damaged
    * @throws IllegalArgumentException if it is sound, and of a later release
    */
   public static <T> Optional<T> read(Disk folder, String name, Class<T> type) {

@@ -49,11 +49,15 @@ final class LogPurge {
   void run(long through) throws IOException {
     segments.dropStrays();
     for (Map.Entry<Long, Long> segment : segments.startingBefore(through).entrySet()) {
+      int cuts = segments.cuts();
       try {
         purge(segment.getValue(), segment.getKey(), through);
       } catch (IOException | UncheckedIOException e) {
         // Retention may drop a segment meanwhile, which removes its records too.
         if (segments.start() <= segment.getKey()) {
+          if (e instanceof LogDamagedException && cuts == segments.cuts()) {
+            segments.damagedAfter(segment.getKey());
+          }
           throw e;
         }
       } finally {

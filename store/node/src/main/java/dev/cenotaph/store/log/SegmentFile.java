@@ -164,6 +164,7 @@ final class SegmentFile implements AutoCloseable, Framing {
   /** Where the frames that continue from an offset end, and the last offset in them. */
   SegmentIndex.Tail scan(long sequence, long after) throws IOException {
     long[] offset = {after};
+    long[] lastSyncBytes = {0};
     RecordScan.End end =
         new RecordScan(this, file::readUpTo, size())
             .walk(
@@ -171,11 +172,19 @@ final class SegmentFile implements AutoCloseable, Framing {
                 frame -> {
                   Header header = parseHeader(frame, 0);
                   boolean follows = header.after() == offset[0] && header.last() > offset[0];
-                  offset[0] = follows ? header.last() : offset[0];
+                  if (follows) {
+                    offset[0] = header.last();
+                    lastSyncBytes[0] =
+                        (followsSync(frame, 0) ? 0 : lastSyncBytes[0]) + padded(header.length());
+                  }
                   return follows;
                 });
     return new SegmentIndex.Tail(
-        sequence, end.position(), offset[0], end.damaged() ? damagedAt(end.position()) : null);
+        sequence,
+        end.position(),
+        lastSyncBytes[0],
+        offset[0],
+        end.damaged() ? damagedAt(end.position()) : null);
   }
 
   /** Whether a sound frame header lies anywhere past this position. */
@@ -268,6 +277,13 @@ final class SegmentFile implements AutoCloseable, Framing {
   long append(Frame frame) {
     write(encodeTogether(List.of(frame)), size());
     return size();
+  }
+
+  /** Writes a stretch again as it reads now, so that the next sync must carry it to the disk. */
+  void rewrite(long from, long to) {
+    for (long at = from; at < to; at += BLOCK_BYTES) {
+      file.write(file.readUpTo(at, (int) Math.min(BLOCK_BYTES, to - at)), at);
+    }
   }
 
   long size() {

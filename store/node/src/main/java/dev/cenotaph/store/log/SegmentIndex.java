@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,15 @@ final class SegmentIndex {
   /**
    * Where the sound frames end.
    *
+   * @param doubtfulBytes those at the end that one sync was to cover, which may have failed
    * @param damage null if nothing but a torn write lies beyond
    */
-  record Tail(long sequence, long position, long offset, @Nullable LogDamagedException damage) {}
+  record Tail(
+      long sequence,
+      long position,
+      long doubtfulBytes,
+      long offset,
+      @Nullable LogDamagedException damage) {}
 
   private static final String DRAFT = "purged-segment.new";
   private static final Pattern NAME = Pattern.compile("\\d{16}\\.log");
@@ -30,6 +37,7 @@ final class SegmentIndex {
   private final long logId;
   private final Multiset<Long> revisions = ConcurrentHashMultiset.create();
   private final AtomicInteger cuts = new AtomicInteger();
+  private final AtomicLong damagedThrough = new AtomicLong();
 
   /** Each segment's sequence number, by the offset that its first frame comes after. */
   private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
@@ -69,7 +77,7 @@ final class SegmentIndex {
       throw new LogDamagedException(folder + " is missing a segment file");
     }
     add(base, 1);
-    return new Tail(1, SegmentFile.FIRST_FRAME, base, null);
+    return new Tail(1, SegmentFile.FIRST_FRAME, 0, base, null);
   }
 
   /** Removes whatever follows the tail, and syncs what a killed process may have left unsynced. */
@@ -80,6 +88,8 @@ final class SegmentIndex {
     }
     SegmentFile file = open(tail.sequence());
     file.truncate(tail.position());
+    // After a failed sync, Linux keeps the pages for reading but never writes them again.
+    file.rewrite(tail.position() - tail.doubtfulBytes(), tail.position());
     file.sync();
     return file;
   }
@@ -99,7 +109,7 @@ final class SegmentIndex {
         offset = header.last();
       }
     }
-    var tail = new Tail(sequence, position, end, null);
+    var tail = new Tail(sequence, position, 0, end, null);
     sequences.values().removeIf(later -> later > sequence);
     cutAt(tail).close();
     return tail;
@@ -126,6 +136,21 @@ final class SegmentIndex {
   /** The offset that the oldest record comes after. */
   long start() {
     return sequences.firstKey();
+  }
+
+  /** The offset that the newest segment with frames comes after. */
+  long lastStart() {
+    return sequences.lastKey();
+  }
+
+  /** Says that the records just after this offset cannot be read. */
+  void damagedAfter(long offset) {
+    damagedThrough.accumulateAndGet(offset + 1, Math::max);
+  }
+
+  /** Like {@link #start}, but past any damage that has been found. */
+  long soundStart() {
+    return Math.max(start(), damagedThrough.get());
   }
 
   /** The segment that holds the record after this offset. */

@@ -96,7 +96,7 @@ public final class ValueFiles {
     return List.copyOf(sizes.subMap(frame.after(), false, frame.last(), true).keySet());
   }
 
-  long bytesAfter(long offset) {
+  public long bytesAfter(long offset) {
     return sizes.tailMap(offset, false).values().stream().mapToLong(Long::longValue).sum();
   }
 

@@ -136,7 +136,7 @@ public final class WriteLog implements AutoCloseable {
       checkTail();
       JsonFiles.upgrade(folder, History.FILE, History.class);
       JsonFiles.upgrade(folder, Lineage.FILE, Lineage.class);
-      appender = new Appender(segments, tail, env.sizes().segmentBytes(), env.preparer());
+      appender = new Appender(segments, files, tail, env.sizes().segmentBytes(), env.preparer());
       files.deleteAfter(tail.offset());
     }
   }
@@ -267,6 +267,29 @@ public final class WriteLog implements AutoCloseable {
   /** The offset that the oldest record comes after. */
   public long startOffset() {
     return segments.start();
+  }
+
+  /** Says that the records just after this offset cannot be read. */
+  public void damagedAfter(long offset) {
+    segments.damagedAfter(offset);
+  }
+
+  /** The same as {@link #startOffset}, unless damage has been found after that. */
+  public long soundStartOffset() {
+    return segments.soundStart();
+  }
+
+  /**
+   * The end of the last segment that is known to be damaged, or 0 if none is. If that segment is
+   * the newest, this is the highest offset there can be, and the next frame starts another.
+   */
+  public long closeOffDamage() throws IOException {
+    long sound = soundStartOffset();
+    if (sound <= startOffset()) {
+      return 0;
+    }
+    appender().leave(segments.holding(sound - 1));
+    return segments.nextStart(sound - 1);
   }
 
   public Fit fit(LogMarker marker) {

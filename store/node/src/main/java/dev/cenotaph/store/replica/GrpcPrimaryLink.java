@@ -83,6 +83,10 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     former.forEach(ManagedChannel::shutdownNow);
   }
 
+  synchronized NodeSpec target() {
+    return target;
+  }
+
   private synchronized List<ManagedChannel> channels() {
     return Stream.concat(Stream.of(channel), stoppedCopies.values().stream()).toList();
   }

@@ -20,6 +20,7 @@ import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.Follower;
 import dev.cenotaph.store.replication.ServedMark;
+import dev.cenotaph.store.writable.OtherCopies;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +107,19 @@ public final class Replica implements NodeRole {
     context.backups().setAside(backup -> true);
     current.follower().giveUpData();
     return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString());
+  }
+
+  /** The checkpoint lets a replica that crashes next serve as much as its backup holds. */
+  @Override
+  public Backup backup() throws IOException {
+    StoreIncarnation store = current.store();
+    if (current.follower().trouble() == null) {
+      store.awaitApplied(new OtherCopies(context).endOf(current.link().target()));
+    }
+    Backup backup = store.backup();
+    store.checkpoint();
+    served.maintain(store, current.follower());
+    return backup;
   }
 
   @Override

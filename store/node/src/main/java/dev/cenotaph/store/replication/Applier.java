@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.store.log.ChangeSink;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -34,6 +35,7 @@ public final class Applier implements ChangeSink {
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private volatile CompletableFuture<Void> newest = CompletableFuture.completedFuture(null);
   private volatile long offset;
+  private volatile long movedAtNanos;
 
   public Applier(Target engine, Loop loop, long offset, Runnable afterBatch) {
     this.engine = engine;
@@ -45,6 +47,9 @@ public final class Applier implements ChangeSink {
   @Override
   public CompletableFuture<Void> apply(List<Change> changes, long through) {
     var pending = new Pending(changes, through, new CompletableFuture<>());
+    if (newest.isDone()) {
+      movedAtNanos = loop.nanos();
+    }
     newest = pending.applied();
     queue.add(pending);
     schedule();
@@ -59,6 +64,11 @@ public final class Applier implements ChangeSink {
   /** The engine holds every live record up to here. */
   public long offset() {
     return offset;
+  }
+
+  /** For how long records have waited without the engine's taking any. */
+  public Duration standstill() {
+    return newest.isDone() ? Duration.ZERO : Duration.ofNanos(loop.nanos() - movedAtNanos);
   }
 
   private void schedule() {
@@ -79,6 +89,7 @@ public final class Applier implements ChangeSink {
       // A failure ends the process: the writes are acknowledged, and a restart replays them.
       Io.run(() -> engine.apply(changes));
     }
+    movedAtNanos = loop.nanos();
     for (Pending pending : batch) {
       offset = pending.through();
       pending.applied().complete(null);

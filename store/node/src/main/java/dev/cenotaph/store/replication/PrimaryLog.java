@@ -63,11 +63,16 @@ public final class PrimaryLog implements FeedSource, AutoCloseable {
    */
   public PrimaryLog(Recovery.Result recovered, Loop loop, int shards) {
     this.loop = loop;
-    markInterval = Comparators.max(MARK_INTERVAL, MARK_INTERVAL_PER_SHARD.multipliedBy(shards));
+    markInterval = markInterval(shards);
     log = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     if (recovered instanceof Recovery.Lost lost) {
       stayOut(lost.why());
     }
+  }
+
+  /** How often the primary of one of this many shards has its log's end recorded. */
+  public static Duration markInterval(int shards) {
+    return Comparators.max(MARK_INTERVAL, MARK_INTERVAL_PER_SHARD.multipliedBy(shards));
   }
 
   /**

@@ -46,6 +46,11 @@ final class Acks {
     return append(offsets, Change.DeadLetter::new, log);
   }
 
+  /** Logs a record that means nothing, so that an idle log moves on. */
+  void blank(GroupCommit log) {
+    var unused = append(List.of(0L), (offset, none) -> new Change.Blank(offset, null), log);
+  }
+
   private CompletableFuture<Void> append(List<Long> offsets, Fate fate, GroupCommit log) {
     if (!room.tryAcquire(offsets.size())) {
       return CompletableFuture.failedFuture(

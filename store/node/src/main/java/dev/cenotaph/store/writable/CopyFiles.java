@@ -44,11 +44,8 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
     mark().write(swept);
   }
 
-  /**
-   * Removes a closed copy's log and backups, which its primary's replace. Rows that the primary
-   * does not have stay, in backups that are set aside.
-   */
-  static void giveUp(CopyContext context, Lineage primary) throws IOException {
+  /** Keeps a closed copy's rows that its primary does not have, in backups that are set aside. */
+  static void setAsideGivenUp(CopyContext context, Lineage primary) throws IOException {
     LogMarker own = context.data().marker();
     if (!primary.includesRecordsOf(own)) {
       try (JournaledEngine engine = context.openEngine()) {
@@ -57,17 +54,21 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
             .warn("This copy held rows that its primary does not. They are kept in {}", aside);
       }
     }
-    Folders.retire(context.layout().writes());
     context.backups().setAside(backup -> !primary.includesRecordsOf(backup.marker()));
+  }
+
+  static void dropLogAndBackups(CopyContext context) throws IOException {
+    Folders.retire(context.layout().writes());
     context.backups().drop(context.backups().restorable());
   }
 
   /**
    * Empties a closed copy, and then gives its disk a new id. The disk counts as wiped only if
-   * {@link #giveUp} had no rows to keep.
+   * {@link #setAsideGivenUp} had no rows to keep.
    */
   static void wipe(CopyContext context, Lineage primary) throws IOException {
-    giveUp(context, primary);
+    setAsideGivenUp(context, primary);
+    dropLogAndBackups(context);
     deleteLostLogs(context);
     context.backups().finishPruning();
     context.data().prepare();

@@ -33,6 +33,7 @@ import dev.cenotaph.store.replication.StoredData;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,8 @@ import org.slf4j.LoggerFactory;
  * are lost and it stays out, it sweeps and confirms erasures.
  */
 final class CopyIncarnation implements CopyHost, Closeable {
+  private static final Duration STUCK_AFTER = Duration.ofSeconds(4);
+
   private final NetworkThread network = new NetworkThread("copy");
   private final ThreadLoop control = new ThreadLoop(network.executor());
   private final ThreadLoop feed = new ThreadLoop("copy-feed");
@@ -111,6 +114,12 @@ final class CopyIncarnation implements CopyHost, Closeable {
   @Override
   public void wipe() {
     obsolete = true;
+  }
+
+  @Override
+  public boolean isStuck() {
+    return store.applier().standstill().compareTo(STUCK_AFTER) > 0
+        || context.staging().standstill().compareTo(STUCK_AFTER) > 0;
   }
 
   private CompletableFuture<Void> apply(List<Change> changes, long through) {
@@ -180,6 +189,9 @@ final class CopyIncarnation implements CopyHost, Closeable {
   @Nullable String notServing() {
     if (whyOut() != null) {
       return whyOut();
+    }
+    if (isStuck()) {
+      return "Its engine or an upload stands still. A disk may have hung";
     }
     if (reseed.underWay()) {
       return "It is being rebuilt from another copy";

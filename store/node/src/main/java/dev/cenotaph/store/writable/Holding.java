@@ -49,7 +49,7 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
     long epoch = epoch();
     long otherEpoch = other.epoch();
     boolean byOffset = epoch == 0 || otherEpoch == 0 || epoch == otherEpoch;
-    return byOffset ? reaches.offset() > other.reaches.offset() : epoch > otherEpoch;
+    return byOffset ? lastRecord() > other.lastRecord() : epoch > otherEpoch;
   }
 
   /** Whether it has every record of a copy that ends at this marker. */
@@ -58,16 +58,28 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
         || (lineage.includes(reaches) && lineage.through(reaches.offset()).includesRecordsOf(copy));
   }
 
+  /** A repair that was cut short has left the marker far beyond that, in an epoch with no log. */
+  long lastRecord() {
+    long end = reaches.offset();
+    List<Lineage.Span> spans = lineage.spans();
+    for (int i = spans.size() - 1;
+        i > 0 && spans.get(i).after() == end && spans.get(i).last() == end;
+        i--) {
+      end = spans.get(i - 1).last();
+    }
+    return end;
+  }
+
   /** The authority's number for the epoch that wrote the last record, or 0 if none is known. */
   private long epoch() {
-    if (reaches.offset() == 0 || !lineage.includes(reaches)) {
+    if (lastRecord() == 0 || !lineage.includes(reaches)) {
       return 0;
     }
-    return lineage.until(reaches.offset()).newest().number();
+    return lineage.until(lastRecord()).newest().number();
   }
 
   RepairReport.Copy describe() {
     String folder = backup == null ? null : backup.folder().toString();
-    return new RepairReport.Copy(node, folder, reaches.offset());
+    return new RepairReport.Copy(node, folder, lastRecord());
   }
 }

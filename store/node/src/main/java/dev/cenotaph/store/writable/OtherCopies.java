@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
 /** Asks a shard's other copies what they hold. Each question blocks. */
-record OtherCopies(CopyContext context) {
+public record OtherCopies(CopyContext context) {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   List<String> names() {
@@ -29,6 +29,13 @@ record OtherCopies(CopyContext context) {
         .peers()
         .node(node)
         .flatMap(found -> ask(context.config(), context.identity().shard(), found));
+  }
+
+  /** An offset that covers all that a primary has confirmed, or 0 if it does not answer. */
+  public long endOf(NodeSpec primary) {
+    return ask(context.config(), context.identity().shard(), primary)
+        .map(Holding::lastRecord)
+        .orElse(0L);
   }
 
   static Optional<Holding> ask(NodeConfig config, int number, NodeSpec node) {

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves each shard's log and backups from the copy that leads it, on a thread for each call. They
@@ -63,9 +64,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
           try {
             // A copy gets a new one, which leaves it the least log to catch up on.
             if (toCopy || !canSeed(context, primary, marker(from))) {
-              CompletableFuture.runAsync(
-                      () -> Io.call(primary.store()::backupAsItIs), context.upkeep())
-                  .join();
+              backUp(context, primary, toCopy);
             }
             sendBackup(copy, toCopy, out);
             stream.onCompleted();
@@ -90,6 +89,26 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return copy;
   }
 
+  /** A copy can do with an older backup, if the log continues that. */
+  private static void backUp(CopyContext context, CopyIncarnation primary, boolean toCopy) {
+    try {
+      CompletableFuture.runAsync(() -> Io.call(primary.store()::backupAsItIs), context.upkeep())
+          .join();
+    } catch (CompletionException e) {
+      WriteLog log = primary.log().log();
+      LogMarker older = context.backups().newest().map(Backup::marker).orElse(null);
+      if (!toCopy
+          || log == null
+          || older == null
+          || log.fit(older) != WriteLog.Fit.FOLLOWS
+          || older.offset() < log.soundStartOffset()) {
+        throw e;
+      }
+      LoggerFactory.getLogger(ReplicationService.class)
+          .warn("Cannot take a backup, so the copy is sent an older one: {}", e.toString());
+    }
+  }
+
   private static boolean canSeed(CopyContext context, CopyIncarnation primary, LogMarker from)
       throws ReplicationException {
     WriteLog log = primary.log().forReplicas();
@@ -100,6 +119,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
       throws IOException {
     CopyContext context = from.context();
     Backup backup = context.backups().pinNewest().orElseThrow();
+    if (paced) {
+      from.rebuilds().add(backup.folder());
+    }
     try {
       var pace = new SeedPace(from, backup);
       FolderTransfer.send(
@@ -111,6 +133,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             }
           });
     } finally {
+      if (paced) {
+        from.rebuilds().remove(backup.folder());
+      }
       context.backups().unpin(backup);
     }
   }

@@ -1,20 +1,15 @@
 package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.ThreadLoop;
-import dev.cenotaph.engines.JournaledEngine;
-import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
-import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Lineage;
-import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.Position;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -116,24 +111,6 @@ final class Reseed implements AutoCloseable {
     context.data().tidy();
     busy.set(false);
     return null;
-  }
-
-  /**
-   * Once the data and the log are closed. The old log goes first and the new one comes last, so a
-   * crash on the way leaves a copy with no log, which counts for nothing and seeds again.
-   */
-  static void swapIn(CopyContext context, Lineage primary, CopyLog old) throws IOException {
-    CopyFiles.giveUp(context, primary);
-    context.data().swapIn();
-    long end = context.data().marker().offset();
-    Lineage lineage = primary.until(end);
-    try (JournaledEngine engine = context.openEngine()) {
-      var start = new LogMarker(lineage.newest().epochId(), end);
-      engine.checkpoint(start);
-      context.backups().take(engine, start);
-    }
-    WriteLog.createAtEndOf(
-        lineage, context.layout().writeLog(), old.idAfterSeed(primary, end), new SecureRandom());
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.cenotaph.store.writable;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
@@ -25,8 +27,10 @@ import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -42,6 +46,7 @@ public final class WritableCopy implements NodeRole {
   private final CopyContext context;
   private final WriteChecks checks;
   private final Survivors survivors = new Survivors();
+  private final Multiset<Path> rebuilds = ConcurrentHashMultiset.create();
   private volatile CopyIncarnation current;
 
   public WritableCopy(CopyContext context) throws IOException {
@@ -178,6 +183,15 @@ public final class WritableCopy implements NodeRole {
   }
 
   @Override
+  public Backup backup() throws IOException {
+    Optional.ofNullable(primary())
+        .filter(node -> !node.equals(context.identity().node()))
+        .flatMap(context.peers()::node)
+        .ifPresent(node -> current.store().awaitApplied(new OtherCopies(context).endOf(node)));
+    return current.store().backup();
+  }
+
+  @Override
   public void maintain() throws IOException {
     String primary = primary();
     if (primary != null || current.shardHasStopped()) {
@@ -185,7 +199,7 @@ public final class WritableCopy implements NodeRole {
     }
     Lineage seeded = current.reseed().ready();
     if (seeded != null && !current.isObsolete()) {
-      replaceBy(seeded, () -> Reseed.swapIn(context, seeded, current.log()));
+      replaceBy(seeded, () -> SeedSwap.carryOut(context, seeded, current.log()));
     } else if (primary != null && current.isObsolete()) {
       new OtherCopies(context).ask(primary).map(Holding::lineage).ifPresent(this::wipe);
     }
@@ -194,12 +208,36 @@ public final class WritableCopy implements NodeRole {
     if (log == null || !store.opened()) {
       return;
     }
+    dropDamage(log, store);
     var retention =
         new Retention(context.tuning().backupAfterBytes(), context.tuning().keepLogBytes());
-    List<Snapshot> backups = context.backups().restorable().stream().map(Backup::snapshot).toList();
+    // A backup that stays only because a replica is fetching it must not hold the log back.
+    List<Backup> displaced = context.backups().displaced();
+    List<Snapshot> backups =
+        context.backups().restorable().stream()
+            .filter(backup -> !displaced.contains(backup) || rebuilds.contains(backup.folder()))
+            .map(Backup::snapshot)
+            .toList();
     retention.trim(log, backups, store.checkpointOffset());
     if (retention.backupIsDue(log, backups) || context.backups().newestIsAgeing()) {
       store.backup();
+    }
+  }
+
+  /**
+   * A damaged segment can be neither purged nor sent. Once the data and a new backup are beyond it,
+   * nothing needs it, so it goes with all before it.
+   */
+  private void dropDamage(WriteLog log, StoreIncarnation store) throws IOException {
+    long end = log.closeOffDamage();
+    GroupCommit writer = current.log().writer();
+    if (end > 0 && store.applier().offset() > end) {
+      LOG.warn("The log is damaged before offset {}. Taking a backup, and dropping that part", end);
+      store.checkpoint();
+      store.backup();
+      log.dropThrough(end + 1, 0);
+    } else if (end == Long.MAX_VALUE && writer != null) {
+      current.acks().blank(writer);
     }
   }
 
@@ -261,6 +299,11 @@ public final class WritableCopy implements NodeRole {
 
   CopyIncarnation current() {
     return current;
+  }
+
+  /** The folders of the backups that other copies are fetching, and will need the log after. */
+  Multiset<Path> rebuilds() {
+    return rebuilds;
   }
 
   Survivors survivors() {

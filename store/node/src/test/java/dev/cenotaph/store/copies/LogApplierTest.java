@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,14 +38,9 @@ class LogApplierTest {
   @Test
   void aDiskThatFailsAfterTheLastFramesOfATakeoverEndsTheProcess() throws IOException {
     var loop = new ManualLoop();
-    var random = new Random(1);
-    LogFolder folder = Layout.logIn(dir.resolve("writes"));
-    WriteLog.create(folder, WriteLog.newHistory(0, random), Lineage.NONE, random);
-    try (WriteLog log = new WriteLog(folder)) {
-      log.prepare(new LogEnvironment(loop, loop, random, LogSizes.withSegmentsOf(4096), n -> {}));
-      log.append(List.of(new Frame(0, 1, 0, ByteString.EMPTY)));
-      log.commit(1);
-      OpenData data = dataOf(log.epochId());
+    try (WriteLog log = emptyLog(loop)) {
+      receive(log, 1);
+      OpenData data = dataOf(log.epochId(), new AtomicBoolean());
       var full = new UncheckedIOException(new IOException("No space left on device"));
       CopyHost host =
           Reflection.newProxy(
@@ -61,8 +57,46 @@ class LogApplierTest {
     }
   }
 
+  @Test
+  void dataOpensOnlyOnceItHasWhatThePrimaryHadLately() throws IOException {
+    var loop = new ManualLoop();
+    var opened = new AtomicBoolean();
+    try (WriteLog log = emptyLog(loop)) {
+      var target = new LogApplier.Target(dataOf(log.epochId(), opened), SINK, null);
+      var applier = new LogApplier(loop, log, target, damage -> {});
+      receive(log, 1);
+      applier.advance(3);
+      loop.pass(Duration.ofSeconds(10));
+      assertThat(opened).isFalse();
+
+      receive(log, 3);
+      applier.advance(5);
+      loop.pass(Duration.ofSeconds(1));
+      assertThat(opened).isFalse();
+
+      receive(log, 5);
+      applier.advance(6);
+      loop.pass(Duration.ofSeconds(1));
+      assertThat(opened).isTrue();
+    }
+  }
+
+  private WriteLog emptyLog(ManualLoop loop) throws IOException {
+    var random = new Random(1);
+    LogFolder folder = Layout.logIn(dir.resolve("writes"));
+    WriteLog.create(folder, WriteLog.newHistory(0, random), Lineage.NONE, random);
+    var log = new WriteLog(folder);
+    log.prepare(new LogEnvironment(loop, loop, random, LogSizes.withSegmentsOf(4096), n -> {}));
+    return log;
+  }
+
+  private static void receive(WriteLog log, long through) {
+    log.append(List.of(new Frame(log.durableOffset(), through, 0, ByteString.EMPTY)));
+    log.commit(through);
+  }
+
   /** Data that has not opened yet, behind a gate that lets every replay through at once. */
-  private static OpenData dataOf(long epochId) {
+  private static OpenData dataOf(long epochId, AtomicBoolean opened) {
     Gate gate = Reflection.newProxy(Gate.class, (proxy, method, args) -> completedFuture(null));
     var replayer =
         new Replayer(gate, SINK, new Replayer.Counts(new AtomicLong(), new AtomicLong()), 0);
@@ -72,7 +106,8 @@ class LogApplierTest {
             switch (method.getName()) {
               case "replayer" -> replayer;
               case "epochId" -> epochId;
-              case "opened" -> false;
+              case "opened" -> opened.get();
+              case "open" -> opened.getAndSet(true);
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }

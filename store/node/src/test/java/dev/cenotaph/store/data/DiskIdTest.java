@@ -43,6 +43,13 @@ class DiskIdTest {
       assertThat(second.id()).isNotEqualTo(first.id());
       assertThat(second.wipedId()).isZero();
       assertThat(DiskId.of(layout)).isEqualTo(second);
+
+      // The disk is taken out, which leaves a bare mount point beside the log.
+      Path bare = Files.createDirectory(dir.resolve("data"));
+      var without = new Layout(bare, layout.log(), layout.backups(), layout.auditSpool());
+      DiskIdentity third = DiskId.of(without);
+      assertThat(third.id()).isNotEqualTo(second.id());
+      assertThat(DiskId.of(without)).isEqualTo(third);
     } finally {
       FileTrees.delete(layout.data());
     }

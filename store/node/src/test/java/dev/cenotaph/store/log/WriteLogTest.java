@@ -1,16 +1,19 @@
 package dev.cenotaph.store.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.Value;
@@ -89,6 +92,50 @@ class WriteLogTest {
     }
     assertThat(segments()).hasSizeGreaterThan(4);
     assertThat(read(open(), 0)).hasSizeGreaterThan(400).isEqualTo(synced);
+  }
+
+  /** After a failed sync the frames read back whole, but no later sync would carry them. */
+  @Test
+  void aStartWritesTheFramesOfTheLastSyncAgain() throws IOException {
+    var env =
+        new LogEnvironment(
+            new ManualLoop(),
+            new ManualLoop(),
+            new Random(1),
+            LogSizes.withSegmentsOf(SEGMENT_BYTES),
+            nanos -> {});
+    try (WriteLog log = open()) {
+      log.prepare(env);
+      log.append(List.of(new Frame(0, 1, 0, ByteString.copyFromUtf8("proven"))));
+      log.append(
+          List.of(
+              new Frame(1, 2, 0, ByteString.copyFromUtf8("doubtful")),
+              new Frame(2, 3, 0, ByteString.copyFromUtf8("joined"))));
+    }
+
+    var written = new StringBuilder();
+    LogFolder place = Layout.logIn(folder);
+    try (var log =
+        new WriteLog(
+            new LogFolder(
+                watched(Disk.class, place.parent(), written), place.name(), place.values()))) {
+      log.prepare(env);
+    }
+    assertThat(written).contains("doubtful", "joined").doesNotContain("proven");
+  }
+
+  private static <T> T watched(Class<T> type, T real, StringBuilder written) {
+    return Reflection.newProxy(
+        type,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("write")) {
+            written.append(ISO_8859_1.decode(((ByteBuffer) arguments[0]).duplicate()));
+          }
+          Object result = method.invoke(real, arguments);
+          return result instanceof Disk disk
+              ? watched(Disk.class, disk, written)
+              : result instanceof Disk.File file ? watched(Disk.File.class, file, written) : result;
+        });
   }
 
   @Test

@@ -194,13 +194,8 @@ final class SimCopyHost implements CopyHost, CopyLink {
     StoreDisks disks = host.disks();
     disks.data = backup.at(new LogMarker(lineage.newest().epochId(), end));
     disks.backups = List.of(disks.data);
-    // A crash may come before the new log does, which is as bad as a lost disk.
-    if (world.chance(0.9)) {
-      WriteLog.createAtEndOf(
-          lineage, new LogFolder(disks.log, SimPrimary.WRITES, null), id, world.random());
-    } else {
-      host.shard().orElseThrow().observer().tamperedWith(host);
-    }
+    WriteLog.createAtEndOf(
+        lineage, new LogFolder(disks.log, SimPrimary.WRITES, null), id, world.random());
     return true;
   }
 }

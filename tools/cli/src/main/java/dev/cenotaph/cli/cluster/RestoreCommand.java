@@ -71,7 +71,14 @@ public final class RestoreCommand extends RecoverCommand {
   /** A host's bundle holds no token, and whoever can write to its folders needs none. */
   private List<BackupInfo> restore(NodeConfig config) throws IOException {
     String token = System.getenv().getOrDefault(TOKEN_VARIABLE, clusterFile().tokens().operator());
-    return Restore.eachCopy(config, token.isEmpty() ? Restore.localUser() : operator(config),
- aside -> remarks().println("No primary showed that it has this replica's rows, so they are kept in " + aside + "."));
+    return Restore.eachCopy(
+        config,
+        token.isEmpty() ? Restore.localUser() : operator(config),
+        aside ->
+            remarks()
+                .println(
+                    "No primary showed that it has this replica's rows, so they are kept in "
+                        + aside
+                        + "."));
   }
 }

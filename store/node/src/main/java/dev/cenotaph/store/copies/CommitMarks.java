@@ -1,0 +1,51 @@
+package dev.cenotaph.store.copies;
+
+import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.LogRegistry;
+import dev.cenotaph.store.v1.Stance;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has the authority record how far a primary has committed. Copies whose disks were put back
+ * together agree with each other, and only that record shows what they lack. Control loop only.
+ */
+final class CommitMarks {
+  private final LogRegistry registry;
+  private final LogMark atStart;
+  private final long intervalNanos;
+  private LogMark sent;
+  private CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
+  private long dueNanos;
+
+  CommitMarks(LogRegistry registry, LogMark atStart, Duration interval, long nowNanos) {
+    this.registry = registry;
+    this.atStart = atStart;
+    intervalNanos = interval.toNanos();
+    sent = atStart;
+    dueNanos = nowNanos;
+  }
+
+  /** Adds what earlier processes recorded. This one's own log speaks for the time since. */
+  Stance.Builder addTo(Stance.Builder stance) {
+    return stance.setLedEpoch(atStart.getEpoch()).setLedEnd(atStart.getOffset());
+  }
+
+  /** To be called often while the copy serves as the primary of several. */
+  void tick(WriteLog log, long nowNanos) {
+    if (nowNanos - dueNanos < 0
+        || !committed.isDone()
+        || log.committedOffset() == sent.getOffset()) {
+      return;
+    }
+    sent =
+        LogMark.newBuilder()
+            .setEpochId(log.epochId())
+            .setEpoch(log.epochNumber())
+            .setOffset(log.committedOffset())
+            .build();
+    dueNanos = nowNanos + intervalNanos;
+    committed = registry.recordLog(sent);
+  }
+}

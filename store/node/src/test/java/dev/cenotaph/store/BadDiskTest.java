@@ -1,0 +1,81 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.delete;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One of three copies has a disk that is damaged, full or hung. */
+class BadDiskTest {
+  @TempDir Path dir;
+  private ThreeCopies shard;
+
+  @AfterEach
+  void stop() throws Exception {
+    shard.close();
+  }
+
+  @Test
+  void aFollowerIsSentABackupInPlaceOfADamagedValue() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.BLOB, NO_TRIMMING);
+    TestNode primary = shard.primary();
+    TestNode away = shard.followers().get(0);
+    away.close();
+    primary.upload("ann", "scan", "older");
+    primary.upload("ann", "scan", "newer");
+    TestNode.damage(primary.layout().writes(), "older");
+
+    shard.start(away);
+    shard.awaitInSync(3);
+    away.awaitCaughtUpWith(primary);
+    assertThat(away.count("ann")).isOne();
+  }
+
+  @Test
+  void aCopyIsRebuiltFromAnOlderBackupIfNoNewOneCanBeTaken() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    TestNode primary = shard.primary();
+    TestNode lost = shard.followers().get(0);
+    primary.put("ann", 0, 5);
+    lost.awaitCaughtUpWith(primary);
+    lost.close();
+    delete(lost.layout().writes());
+    primary.store().backup().get();
+    primary.put("ann", 5, 10);
+    for (int number = 2; number < 100; number++) {
+      Files.createDirectories(
+          primary.layout().backups().resolve("%010d/in-the-way".formatted(number)));
+    }
+    assertThatThrownBy(() -> primary.store().backup().get()).hasMessageContaining("0000000002");
+
+    shard.start(lost);
+    lost.awaitCaughtUpWith(primary);
+    assertThat(lost.count("ann")).isEqualTo(10);
+  }
+
+  @Test
+  void aPrimaryWhoseEngineHangsIsReplacedAndSaysSo() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    TestNode hung = shard.primary();
+    Runnable release = hung.hangEngine();
+    try {
+      hung.put("ann", 0, 1);
+      until(() -> !List.of("", hung.name()).contains(shard.authority.state().getPrimary()));
+      assertThat(hung.store().status().notServing()).contains("stands still");
+    } finally {
+      release.run();
+    }
+    shard.awaitInSync(3);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 1));
+  }
+}
