@@ -406,8 +406,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   @Override
-  public void superseded() {
-    stand(Standing.SUPERSEDED);
+  public void turnedAway(Standing now) {
+    stand(now);
   }
 
   @Override

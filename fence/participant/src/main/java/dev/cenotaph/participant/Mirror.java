@@ -110,12 +110,13 @@ public final class Mirror {
   private void update() {
     long first = installed + 1;
     long last = Math.min(fences.position(), installed + FENCES_PER_INSTALL);
+    boolean whole = last == fences.position();
     long endsAt = lease.endsAt();
     boolean grant =
-        condition == Condition.SERVING
-            && last == fences.position()
-            && endsAt - grantedUntil >= WORTH_RENEWING_NANOS;
+        condition == Condition.SERVING && whole && endsAt - grantedUntil >= WORTH_RENEWING_NANOS;
+    long began = loop.nanos();
     if (last < first && !grant) {
+      level(began);
       return;
     }
     busy = true;
@@ -130,8 +131,21 @@ public final class Mirror {
             grantedUntil = endsAt;
           }
         },
-        () -> done(() -> reached(last)),
+        () ->
+            done(
+                () -> {
+                  if (whole) {
+                    level(began);
+                  }
+                  reached(last);
+                }),
         this::failed);
+  }
+
+  private void level(long nanos) {
+    if (lease.engineLevel(nanos)) {
+      report.run();
+    }
   }
 
   private void revoke() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.Lease;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ class MirrorTest {
   private final ManualLoop loop = new ManualLoop();
   private final Database database = new Database();
   private ScriptedAuthority authority;
+  private boolean hung;
 
   @BeforeEach
   void startAuthority() {
@@ -77,10 +80,84 @@ class MirrorTest {
     assertThat(authority.confirmed).isEqualTo(Positions.NONE);
   }
 
+  @Test
+  void noLeaseIsClaimedForAnEngineThatTakesNoFences() {
+    start();
+    database.installFails = true;
+    authority.fence("ann");
+    assertThat(claimsAfterAWhile()).isZero();
+
+    database.installFails = false;
+    loop.pass(Duration.ofMillis(300));
+    assertThat(database.leased()).isTrue();
+  }
+
+  @Test
+  void noLeaseIsClaimedForAnEngineThatHangs() {
+    start();
+    hung = true;
+    assertThat(claimsAfterAWhile()).isZero();
+
+    hung = false;
+    loop.pass(Duration.ofMillis(300));
+    assertThat(database.leased()).isTrue();
+  }
+
+  @Test
+  void noLeaseIsClaimedForAnEngineWhoseFencesAreAhead() {
+    database.head = LogHead.newBuilder().setPosition(1).build();
+    start();
+
+    assertThat(authority.leaseClaims).isZero();
+  }
+
+  @Test
+  void noLeaseIsClaimedWhileNoAnswerArrives() {
+    start();
+    Arrays.fill(authority.silent, true);
+    assertThat(claimsAfterAWhile()).isZero();
+
+    Arrays.fill(authority.silent, false);
+    loop.pass(Duration.ofMillis(100));
+    assertThat(database.leased()).isTrue();
+  }
+
+  @Test
+  void aRoundThatPassesOnAnswersWhichGrantedNothingGivesNoLease() {
+    start();
+    authority.holdsReplies = true;
+    loop.pass(Duration.ofSeconds(7));
+    assertThat(database.leased()).isFalse();
+
+    List.copyOf(authority.heldReplies).forEach(Runnable::run);
+    loop.pass(Duration.ZERO);
+
+    assertThat(database.leased()).isFalse();
+  }
+
+  @Test
+  void aRetiredStoreClosesAtOnceAndAsksNoMore() {
+    start();
+    authority.retired = true;
+    loop.pass(Duration.ofMillis(600));
+
+    assertThat(database.leased()).isFalse();
+    assertThat(claimsAfterAWhile()).isZero();
+  }
+
+  /** From the third second on, until the engine's lease has ended. */
+  private int claimsAfterAWhile() {
+    loop.pass(Duration.ofSeconds(3));
+    authority.leaseClaims = 0;
+    loop.pass(Duration.ofSeconds(5));
+    assertThat(database.leased()).isFalse();
+    return authority.leaseClaims;
+  }
+
   private void start() {
     Environment env =
         new Environment(
-            name -> loop,
+            name -> name.equals("mirror") ? new EngineCalls() : loop,
             loop,
             new FolderDisk(folder.resolve("fences")),
             new FolderDisk(folder.resolve("spool")),
@@ -93,6 +170,29 @@ class MirrorTest {
     Participant.start(new Identity("test", store, 0), Settings.DEFAULT, env, database, verifier)
         .open();
     loop.pass(Duration.ofSeconds(1));
+  }
+
+  /** The thread that calls the engine, which gets nowhere while the server is hung. */
+  private final class EngineCalls implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      loop.schedule(Duration.ofMillis(hung ? 10 : 0), hung ? () -> execute(task) : task);
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      loop.schedule(delay, () -> execute(task));
+    }
+
+    @Override
+    public long nanos() {
+      return loop.nanos();
+    }
+
+    @Override
+    public long epochMillis() {
+      return loop.epochMillis();
+    }
   }
 
   private final class Database implements MirroredEngine {

@@ -60,6 +60,8 @@ final class ScriptedAuthority implements AuthorityLink {
   final List<CompletableFuture<ShardChangeReply>> shardChanges = new ArrayList<>();
   long incarnation;
   long reported;
+  int leaseClaims;
+  boolean retired;
   private long era;
   private long recoveredAt;
   private ObjIntConsumer<BarrierReply> listener;
@@ -111,6 +113,7 @@ final class ScriptedAuthority implements AuthorityLink {
     }
     barriersToMembers++;
     reported = request.getPosition() - request.getLease().getUninstalled();
+    leaseClaims += Integer.signum(request.getLease().getLengthMs());
     long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());
     BarrierReply reply =
         BarrierReply.newBuilder()
@@ -209,6 +212,9 @@ final class ScriptedAuthority implements AuthorityLink {
   }
 
   private Standing standing(Incarnation from) {
+    if (retired) {
+      return Standing.UNREGISTERED;
+    }
     if (from.getEra() < era) {
       return Standing.RECOVERED;
     }

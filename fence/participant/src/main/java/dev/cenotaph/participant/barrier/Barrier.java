@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,8 @@ public final class Barrier {
     /** The version of the newest such state. */
     long shardVersion();
 
-    void superseded();
+    /** The node has been replaced, or its store retired. */
+    void turnedAway(Standing standing);
 
     /** The authority has been recovered since this node last called Start. */
     void recovered();
@@ -231,7 +233,7 @@ public final class Barrier {
     switch (reply.getStanding()) {
       case CURRENT -> receiveCurrent(number, reply);
       case RECOVERED -> listener.recovered();
-      case SUPERSEDED -> listener.superseded();
+      case SUPERSEDED, UNREGISTERED -> listener.turnedAway(reply.getStanding());
       default -> {}
     }
   }
@@ -261,7 +263,9 @@ public final class Barrier {
     pass(quorum.clearedByMajority());
     if (passed > before) {
       router.passedByMajority(before, passed);
-      lease.passed(passed);
+      if (lease.passed(passed)) {
+        requestOfAll();
+      }
     }
     if (fences.position() > held && lease.lengthMs() > 0) {
       // The erasure is not acknowledged until this lease holder reports that it has the fence.

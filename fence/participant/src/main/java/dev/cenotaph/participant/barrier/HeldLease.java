@@ -16,16 +16,23 @@ import org.jspecify.annotations.Nullable;
  * answered delays the acknowledgement of later erasures until the node reports that it has their
  * fences, or the lease ends. So while the lease lasts, the node's copy holds every acknowledged
  * erasure.
+ *
+ * <p>A claim that the node cannot use would delay every erasure by a whole lease. So it makes none
+ * while no round passes, or while its engine does not keep up.
  */
 public final class HeldLease {
   /** A round that has not passed in this time means an outage. */
   private static final long OUTAGE_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** How long the node, or its engine, may be behind before it stops claiming leases. */
+  private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final int ROUNDS_REMEMBERED = 4096;
 
   private final Loop loop;
   private final @Nullable Lease terms;
   private final long[] sentAt;
+  private long lastUnclaimed;
   private long sent;
   private long passed;
   private long waitingSince;
@@ -33,6 +40,7 @@ public final class HeldLease {
   private long earlierLeaseNanos;
   private long earlierLeasesEndAt;
   private @Nullable LongSupplier installed;
+  private long engineLevelAt;
   private Supplier<String> lineage = () -> "";
 
   public HeldLease(Loop loop, @Nullable Lease terms) {
@@ -53,6 +61,17 @@ public final class HeldLease {
    */
   public void handOn(LongSupplier installed) {
     this.installed = installed;
+    engineLevelAt = loop.nanos() - STALL_NANOS;
+  }
+
+  /**
+   * Notes that the engine has all that the node had at a time. Returns whether that lets the node
+   * claim a lease again.
+   */
+  public boolean engineLevel(long nanos) {
+    boolean before = usable();
+    engineLevelAt = nanos;
+    return !before && usable();
   }
 
   /**
@@ -85,25 +104,43 @@ public final class HeldLease {
     }
     sent = request.getRound();
     sentAt[slot(sent)] = loop.nanos();
+    boolean claims = usable();
+    if (!claims) {
+      lastUnclaimed = sent;
+    }
     request.setLease(
         LeaseClaim.newBuilder()
-            .setLengthMs(lengthMs())
+            .setLengthMs(claims ? lengthMs() : 0)
             .setUninstalled(installed == null ? 0 : request.getPosition() - installed.getAsLong())
             .setEarlierMayHold(passed == 0 || loop.nanos() - earlierLeasesEndAt < 0)
             .setLineage(installed == null ? "" : lineage.get())
             .setStarting(terms != null && passed == 0));
   }
 
-  void passed(long round) {
+  /** Returns whether the round gave no lease, though the next one would. */
+  boolean passed(long round) {
     loop.checkOnLoop();
     if (passed == 0) {
       earlierLeasesEndAt = loop.nanos() + earlierLeaseNanos;
     }
     passed = round;
-    if (terms != null && sent - round < ROUNDS_REMEMBERED) {
-      endsAt = sentAt[slot(round)] + terms.length().toNanos();
-      waitingSince = sentAt[slot(round + 1)];
+    if (terms == null || sent - round >= ROUNDS_REMEMBERED) {
+      return false;
     }
+    waitingSince = sentAt[slot(round + 1)];
+    // The answer to a later round counts for this one, and is a grant only if that round claimed.
+    if (round <= lastUnclaimed) {
+      return usable();
+    }
+    endsAt = sentAt[slot(round)] + terms.length().toNanos();
+    return false;
+  }
+
+  private boolean usable() {
+    long now = loop.nanos();
+    return terms != null
+        && (passed == sent || now - waitingSince < STALL_NANOS)
+        && (installed == null || now - engineLevelAt < STALL_NANOS);
   }
 
   /** Whether requests that have already arrived may be judged now, with no barrier. */

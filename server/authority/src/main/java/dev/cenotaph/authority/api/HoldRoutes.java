@@ -9,6 +9,7 @@ import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.core.Positions;
@@ -119,15 +120,18 @@ final class HoldRoutes {
                       (state.equals("all") ? all : book.numbers().active())
                           .intersect(subject.isEmpty() ? all : book.holdsOf(subject))
                           .intersect(cursor == 0 ? all : Positions.range(1, cursor));
-                  return page(book, left, limit);
+                  return page(view, left, limit);
                 })));
   }
 
-  private static Listing<HoldView> page(HoldBook book, Positions left, int limit) {
+  private static Listing<HoldView> page(View view, Positions left, int limit) {
+    HoldBook book = view.controls().holds();
     Positions page = left.highest(limit);
     long next = left.minus(page).last();
     List<HoldView> items =
-        page.stream().mapToObj(number -> HoldView.of(book.hold(number).orElseThrow())).toList();
+        page.stream()
+            .mapToObj(number -> HoldView.of(view, book.hold(number).orElseThrow()))
+            .toList();
     return new Listing<>(Lists.reverse(items), next == 0 ? null : Long.toString(next));
   }
 
@@ -140,8 +144,9 @@ final class HoldRoutes {
   }
 
   private HoldView find(long number) {
-    return Calls.await(controls.read(view -> view.controls().holds().hold(number)))
-        .map(HoldView::of)
+    return Calls.await(
+            controls.read(
+                view -> view.controls().holds().hold(number).map(hold -> HoldView.of(view, hold))))
         .orElseThrow(() -> new Problem(404, "No hold has this id"));
   }
 }

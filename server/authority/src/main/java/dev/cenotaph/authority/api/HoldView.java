@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.api;
 
 import com.google.common.base.Strings;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Hold;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ record HoldView(
     @Nullable String endedBy,
     @Nullable String endedAt,
     @Nullable String startedErasureId) {
+
+  static HoldView of(View view, Hold hold) {
+    view.show(hold.getStartedErasure());
+    return of(hold);
+  }
 
   static HoldView of(Hold hold) {
     return new HoldView(

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.rpc.v1.SightingsRequest;
+import dev.cenotaph.authority.rpc.v1.Vouched;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -39,6 +40,15 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
     Replies.send(
         node.awaitApplied(wanted.getNumber())
             .thenApply(applied -> Revision.newBuilder().setNumber(applied).build()),
+        reply);
+  }
+
+  @Override
+  public void awaitVouched(Vouched wanted, StreamObserver<Vouched> reply) {
+    Callers.require(Role.NODE);
+    Replies.send(
+        node.awaitVouched(wanted.getPosition())
+            .thenApply(position -> Vouched.newBuilder().setPosition(position).build()),
         reply);
   }
 }

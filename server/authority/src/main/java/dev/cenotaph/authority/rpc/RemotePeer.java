@@ -6,6 +6,7 @@ import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.rpc.v1.SightingsRequest;
+import dev.cenotaph.authority.rpc.v1.Vouched;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -34,6 +35,14 @@ public final class RemotePeer implements Peer, AutoCloseable {
     Revision wanted = Revision.newBuilder().setNumber(revision).build();
     return UnaryCalls.call(channel, PeerGrpc.getAwaitAppliedMethod(), wanted, DEADLINE)
         .thenApply(Revision::getNumber);
+  }
+
+  @Override
+  public CompletableFuture<Long> awaitVouched(long position) {
+    channel.resetConnectBackoff();
+    Vouched wanted = Vouched.newBuilder().setPosition(position).build();
+    return UnaryCalls.call(channel, PeerGrpc.getAwaitVouchedMethod(), wanted, DEADLINE)
+        .thenApply(Vouched::getPosition);
   }
 
   @Override

@@ -3,9 +3,11 @@ package dev.cenotaph.authority.service;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class Access {
   private static final int READS_IN_FLIGHT = 16_384;
 
-  private record Seen<T>(long revision, T result) {}
+  private record Seen<T>(long revision, long shown, T result) {}
 
   private final Loop readLoop;
   private final Replica replica;
   private final Function<Change, CompletableFuture<Outcome>> proposer;
   private final Witnesses witnesses;
-  private final Majority majority;
+  private final Disclosure disclosure;
   private final Bootstrap bootstrap;
   private final Budget reads =
       new Budget(READS_IN_FLIGHT, () -> UnavailableException.tooMany("reads"));
@@ -32,14 +34,14 @@ final class Access {
       Loop readLoop,
       Replica replica,
       Function<Change, CompletableFuture<Outcome>> proposer,
-      Majority majority,
+      Disclosure disclosure,
       Witnesses witnesses,
       Bootstrap bootstrap) {
     this.witnesses = witnesses;
     this.readLoop = readLoop;
     this.replica = replica;
     this.proposer = proposer;
-    this.majority = majority;
+    this.disclosure = disclosure;
     this.bootstrap = bootstrap;
   }
 
@@ -55,7 +57,8 @@ final class Access {
   /** Answers once a majority has applied the change. A conflict waits too: it reveals a fence. */
   CompletableFuture<Outcome> acknowledge(Change change) {
     return commit(change)
-        .thenCompose(outcome -> majority.once(outcome.getRevision(), outcome))
+        .thenCompose(
+            outcome -> disclosure.once(outcome.getRevision(), shown(change, outcome), outcome))
         .thenCompose(
             outcome -> {
               if (outcome.hasConflict()) {
@@ -65,6 +68,14 @@ final class Access {
                   ? witnesses.await(outcome.getMark()).thenApply(held -> outcome)
                   : CompletableFuture.completedFuture(outcome);
             });
+  }
+
+  /** The position of the last fence that the outcome may tell of, or 0. */
+  private static long shown(Change change, Outcome outcome) {
+    Control control = change.getControl();
+    boolean mayFence =
+        change.hasErase() || change.hasReopen() || control.hasLift() || control.hasConfirmHolds();
+    return mayFence || outcome.hasConflict() ? outcome.getPosition() : 0;
   }
 
   /** Fences reach the stores by themselves, and no erasure may wait for a store. */
@@ -78,7 +89,10 @@ final class Access {
     };
   }
 
-  /** Reads all that was committed before the call, and answers once a majority has applied it. */
+  /**
+   * Reads all that was committed before the call, and answers once a majority has applied it. It
+   * waits for lease holders only as far as the fences that the reader has looked at.
+   */
   <T> CompletableFuture<T> read(Function<View, T> reader) {
     return reads.spend(1, () -> ifReady(() -> readLatest(reader)));
   }
@@ -88,7 +102,7 @@ final class Access {
         .group()
         .catchUp()
         .handleAsync((done, failure) -> look(reader, failure), readLoop)
-        .thenCompose(seen -> majority.once(seen.revision, seen.result));
+        .thenCompose(seen -> disclosure.once(seen.revision, seen.shown, seen.result));
   }
 
   private <T> Seen<T> look(Function<View, T> reader, @Nullable Throwable catchUpFailure) {
@@ -96,8 +110,14 @@ final class Access {
       throw new UnavailableException("This authority node cannot reach a leader", catchUpFailure);
     }
     return replica
-        .read(view -> new Seen<>(view.revision(), reader.apply(view)))
+        .read(view -> see(view, reader))
         .orElseThrow(() -> new UnavailableException("This authority node is loading a snapshot"));
+  }
+
+  private static <T> Seen<T> see(View view, Function<View, T> reader) {
+    LongAccumulator shown = new LongAccumulator(Math::max, 0);
+    T result = reader.apply(view.watched(shown::accumulate));
+    return new Seen<>(view.revision(), shown.get(), result);
   }
 
   private <T> CompletableFuture<T> ifReady(Supplier<CompletableFuture<T>> work) {

@@ -16,7 +16,7 @@ public final class AuthorityNode {
    */
   public record Loops(Loop changes, Loop reads) {}
 
-  private final Majority majority;
+  private final Disclosure disclosure;
   private final Presence presence;
   private final Barriers barriers;
   private final Witnesses witnesses;
@@ -26,12 +26,11 @@ public final class AuthorityNode {
   /** {@code peers} are all the other authority nodes. */
   public AuthorityNode(ClusterMap cluster, Replica replica, List<Peer> peers, Loops loops) {
     Leases leases = new Leases(loops.changes);
-    majority = new Majority(loops.changes, replica, peers, leases);
-    Proposer proposer =
-        new Proposer(loops.changes, replica.group(), revision -> majority.once(revision, true));
+    disclosure = new Disclosure(loops.changes, replica, peers, leases);
+    Proposer proposer = new Proposer(loops.changes, replica.group(), disclosure.applied::await);
     Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
     presence = new Presence(loops.changes);
-    barriers = new Barriers(loops.changes, replica, leases, presence, majority::refresh);
+    barriers = new Barriers(loops.changes, replica, leases, presence, disclosure::refresh);
     Clearance clearance = new Clearance(loops.changes, replica, peers);
     witnesses = new Witnesses(loops.changes, replica, clearance, presence, cluster.id());
     Access access =
@@ -39,7 +38,7 @@ public final class AuthorityNode {
             loops.reads,
             replica,
             change -> clearance.admit(change, proposer::propose),
-            majority,
+            disclosure,
             witnesses,
             bootstrap);
     participants = new Participants(access, cluster.id());
@@ -54,7 +53,7 @@ public final class AuthorityNode {
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has woken these two.
-          majority.refresh();
+          disclosure.refresh();
           barriers.announce();
           witnesses.begin(access);
         });
@@ -86,6 +85,11 @@ public final class AuthorityNode {
 
   /** Answers another node's {@link Peer#awaitApplied}. */
   public CompletableFuture<Long> awaitApplied(long revision) {
-    return majority.awaitApplied(revision);
+    return disclosure.applied.awaitHere(revision);
+  }
+
+  /** Answers another node's {@link Peer#awaitVouched}. */
+  public CompletableFuture<Long> awaitVouched(long position) {
+    return disclosure.vouched.awaitHere(position);
   }
 }

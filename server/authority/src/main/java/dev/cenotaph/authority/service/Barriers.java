@@ -66,13 +66,26 @@ public final class Barriers {
         && !replica.read(view -> view.hasStarted(request.getFrom())).orElse(false)) {
       return Optional.empty();
     }
-    // An answer that tells a node to start again grants no lease, and the node's report does not
-    // count towards any lease.
-    boolean mayLease = replica.read(view -> !view.recoveredSince(request.getFrom())).orElse(true);
-    if (mayLease && leases.answering(request, replica) && leases.holdingBack()) {
+    View before = replica.read(view -> view).orElse(null);
+    if (before == null) {
+      return Optional.empty();
+    }
+    // The report of a node that must start again does not count towards any lease.
+    if (!before.recoveredSince(request.getFrom())
+        && leases.report(request)
+        && leases.holdingBack()) {
       reported.run();
     }
+    if (before.standing(request.getFrom()) != Standing.CURRENT) {
+      // No round passes on such an answer, so it grants no lease.
+      return replica.read(view -> reply(view, request)).filter(Barriers::turnsAway);
+    }
+    leases.grant(request, replica);
     return replica.read(view -> reply(view, request));
+  }
+
+  private static boolean turnsAway(BarrierReply reply) {
+    return reply.getStanding() != Standing.CURRENT;
   }
 
   /** Sends a copy's notices to a consumer, which must not block, until the result is run. */

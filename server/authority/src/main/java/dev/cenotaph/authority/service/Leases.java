@@ -10,11 +10,12 @@ import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * The leases that this node's barrier answers may have given. Any thread may call.
@@ -31,6 +32,9 @@ final class Leases {
   private static final long MAX_LENGTH_MS =
       new Lease(Lease.MAX_SECONDS, Lease.Use.OUTAGE).length().toMillis();
 
+  /** A store that was retired this long before the node started has no lease left. */
+  private static final long LONG_RETIRED_MS = 2 * MAX_LENGTH_MS;
+
   /** Answers that showed the log at {@code position} may be trusted until {@code endsAt}. */
   private record Grant(long position, long endsAt) {}
 
@@ -46,10 +50,14 @@ final class Leases {
   }
 
   private static final class Holder {
-    long reported;
+    final AtomicLong reported = new AtomicLong();
 
     /** Ascending in both position and time. */
     final Deque<Grant> grants = new ArrayDeque<>();
+
+    long position() {
+      return Math.max(reported.get(), grants.getFirst().position);
+    }
 
     void forgetEnded(long now) {
       while (!grants.isEmpty() && grants.peek().endsAt - now <= 0) {
@@ -58,13 +66,13 @@ final class Leases {
     }
   }
 
-  /** A state that this node has applied and may not yet vouch for. */
-  private record Applied(long revision, long position) {}
+  /** A lease that may be running, and the last fence that its holder is known to have. */
+  private record Running(String node, long position) {}
 
   private final Loop loop;
   private final long startedAt;
-  private final Map<HolderName, Holder> holders = new HashMap<>();
-  private final Deque<Applied> unvouched = new ArrayDeque<>();
+  private final long startedAtMs;
+  private final Map<HolderName, Holder> holders = new ConcurrentHashMap<>();
 
   /** Since this node started: the position that each copy has in all its processes. */
   private final Map<String, Long> reportedByAll = new ConcurrentHashMap<>();
@@ -74,6 +82,7 @@ final class Leases {
   Leases(Loop loop) {
     this.loop = loop;
     startedAt = loop.nanos();
+    startedAtMs = loop.epochMillis();
   }
 
   static void checkLength(int leaseMs) {
@@ -86,27 +95,30 @@ final class Leases {
     return holdingBack;
   }
 
-  /**
-   * Notes a request that is about to be answered. The log is read under the lock, so that either
-   * {@link #vouch} sees this grant or the answer carries what it vouched for.
-   *
-   * @return whether a lease holder has reported a new position
-   */
-  boolean answering(BarrierRequest request, Replica replica) {
+  /** Notes what a request says that its node holds, and returns whether that may be news. */
+  boolean report(BarrierRequest request) {
     String node = CopyId.of(request.getFrom()).name();
-    long reported = request.getPosition() - request.getLease().getUninstalled();
+    long reported = reportedIn(request);
     if (!request.getLease().getEarlierMayHold()
         && reported > reportedByAll.getOrDefault(node, 0L)) {
       reportedByAll.put(node, reported);
     }
+    Holder holder = holders.get(HolderName.of(request));
+    return holder != null && holder.reported.getAndAccumulate(reported, Math::max) < reported;
+  }
+
+  /**
+   * Notes the lease that a request claims, before it is answered. The log is read under the lock,
+   * so that either {@link #vouch} sees this grant or the answer carries what it vouched for.
+   */
+  void grant(BarrierRequest request, Replica replica) {
     if (request.getLease().getLengthMs() == 0) {
-      return false;
+      return;
     }
     synchronized (this) {
       long position = replica.read(View::position).orElse(0L);
       Holder holder = holders.computeIfAbsent(HolderName.of(request), first -> new Holder());
-      boolean news = reported > holder.reported;
-      holder.reported = Math.max(holder.reported, reported);
+      holder.reported.accumulateAndGet(reportedIn(request), Math::max);
       holder.forgetEnded(loop.nanos());
       long endsAt = loop.nanos() + wait(request.getLease().getLengthMs());
       Grant last = holder.grants.peekLast();
@@ -118,44 +130,49 @@ final class Leases {
         position = holder.grants.removeLast().position;
       }
       holder.grants.add(new Grant(position, endsAt));
-      return news;
     }
   }
 
-  /**
-   * The newest revision, up to this view's, whose fences every holder of a live lease is known to
-   * have.
-   */
-  synchronized OptionalLong vouch(View view) {
-    if (unvouched.isEmpty() || unvouched.getLast().revision < view.revision()) {
-      unvouched.add(new Applied(view.revision(), view.position()));
-    }
+  /** The position, up to this view's, through which every holder of a live lease has the fences. */
+  synchronized long vouch(View view) {
     // Set this first, so that a report which this call misses sees it and asks for another call.
     holdingBack = true;
-    long safe = Math.min(heldByKnownHolders(), heldFromBeforeStart(view));
-    OptionalLong vouched = OptionalLong.empty();
-    while (!unvouched.isEmpty() && unvouched.peek().position <= safe) {
-      vouched = OptionalLong.of(unvouched.remove().revision);
-    }
-    holdingBack = !unvouched.isEmpty();
-    return vouched;
+    long safe = running(view).mapToLong(Running::position).reduce(view.position(), Math::min);
+    holdingBack = safe < view.position();
+    return safe;
   }
 
-  private long heldByKnownHolders() {
+  /** The holders that keep this node from vouching for the whole view. */
+  synchronized List<String> awaited(View view) {
+    return running(view)
+        .filter(lease -> lease.position < view.position())
+        .map(Running::node)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private Stream<Running> running(View view) {
+    return Stream.concat(grantedHere(), heldFromBeforeStart(view));
+  }
+
+  private Stream<Running> grantedHere() {
     holders.values().forEach(holder -> holder.forgetEnded(loop.nanos()));
     holders.values().removeIf(holder -> holder.grants.isEmpty());
-    return holders.values().stream()
-        .mapToLong(holder -> Math.max(holder.reported, holder.grants.getFirst().position))
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return holders.entrySet().stream()
+        .map(held -> new Running(held.getKey().from.getNode(), held.getValue().position()));
   }
 
-  private long heldFromBeforeStart(View view) {
+  private Stream<Running> heldFromBeforeStart(View view) {
     return view.longestLeasesMs().entrySet().stream()
         .filter(lease -> loop.nanos() - startedAt < wait(lease.getValue()))
-        .mapToLong(lease -> reportedByAll.getOrDefault(lease.getKey(), 0L))
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .map(Map.Entry::getKey)
+        .filter(copy -> !view.retiredBefore(copy, startedAtMs - LONG_RETIRED_MS))
+        .map(copy -> new Running(copy, reportedByAll.getOrDefault(copy, 0L)));
+  }
+
+  private static long reportedIn(BarrierRequest request) {
+    return request.getPosition() - request.getLease().getUninstalled();
   }
 
   private static long wait(int leaseMs) {

@@ -3,27 +3,26 @@ package dev.cenotaph.authority.service;
 import dev.cenotaph.core.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Finds out how far a majority of the authority has applied. Each peer has at most one question
- * outstanding, which it holds until it can say yes, so any number of waiters cost one round trip.
- *
- * <p>A node counts a fence as applied only once {@link Leases} vouches for it.
+ * Finds out how far a majority of the authority has come, by some figure that only rises. A peer
+ * holds a question until it can say yes, so any number of waiters cost one round trip.
  *
  * <p>An answer stays true for good: a node that restarts says nothing until it has caught up again.
  */
 final class Majority {
   private static final Duration RETRY = Duration.ofMillis(50);
 
-  private static final Duration LEASE_CHECK = Duration.ofMillis(50);
-
   private static final class Member {
     final Peer peer;
-    long applied = -1;
-    boolean asking;
+    final NavigableSet<Long> asked = new TreeSet<>();
+    long reached = -1;
 
     Member(Peer peer) {
       this.peer = peer;
@@ -31,54 +30,49 @@ final class Majority {
   }
 
   private final Loop loop;
-  private final Replica replica;
   private final List<Member> others;
+  private final BiFunction<Peer, Long, CompletableFuture<Long>> question;
   private final Watermark here;
   private final Watermark majority;
-  private final Leases leases;
-  private boolean awaitingLeases;
 
-  Majority(Loop loop, Replica replica, List<Peer> peers, Leases leases) {
-    this.leases = leases;
+  /** {@code majority} is advanced only from here. */
+  Majority(
+      Loop loop,
+      List<Peer> peers,
+      BiFunction<Peer, Long, CompletableFuture<Long>> question,
+      Watermark majority) {
     this.loop = loop;
-    this.replica = replica;
+    this.question = question;
+    this.majority = majority;
     others = peers.stream().map(Member::new).toList();
     here = new Watermark(loop, "This authority node is behind");
-    majority = new Watermark(loop, "No majority of the authority confirmed in time");
-    replica.watch(loop, this::refresh);
   }
 
-  /** Gives the result once a majority has applied the revision. Any thread may call. */
-  <T> CompletableFuture<T> once(long revision, T result) {
-    return revision <= majority.value()
-        ? CompletableFuture.completedFuture(result)
-        : onLoop(() -> majority.await(revision)).thenApply(reached -> result);
+  /** Completes once a majority has reached the figure. Any thread may call. */
+  CompletableFuture<Long> await(long figure) {
+    return figure <= majority.value()
+        ? CompletableFuture.completedFuture(figure)
+        : onLoop(() -> majority.await(figure));
   }
 
   /** This node's answer to a peer's question. Any thread may call. */
-  CompletableFuture<Long> awaitApplied(long revision) {
-    return onLoop(() -> here.await(revision));
+  CompletableFuture<Long> awaitHere(long figure) {
+    return onLoop(() -> here.await(figure));
   }
 
   /** Takes in this node's own progress. Only for the loop. */
-  void refresh() {
-    loop.checkOnLoop();
-    replica.read(view -> view).ifPresent(view -> leases.vouch(view).ifPresent(here::advance));
-    if (leases.holdingBack() && !awaitingLeases) {
-      awaitingLeases = true;
-      loop.schedule(
-          LEASE_CHECK,
-          () -> {
-            awaitingLeases = false;
-            refresh();
-          });
-    }
-    long[] applied =
+  void reachedHere(long figure) {
+    here.advance(figure);
+    count();
+  }
+
+  private void count() {
+    long[] reached =
         LongStream.concat(
-                LongStream.of(here.value()), others.stream().mapToLong(other -> other.applied))
+                LongStream.of(here.value()), others.stream().mapToLong(other -> other.reached))
             .sorted()
             .toArray();
-    majority.advance(applied[(applied.length - 1) / 2]);
+    majority.advance(reached[(reached.length - 1) / 2]);
     others.forEach(this::ask);
   }
 
@@ -86,35 +80,35 @@ final class Majority {
     return CompletableFuture.supplyAsync(
             () -> {
               CompletableFuture<Long> reached = await.get();
-              refresh();
+              count();
               return reached;
             },
             loop)
         .thenCompose(reached -> reached);
   }
 
+  /** A question that is held back must not delay a lower one, which may be answered at once. */
   private void ask(Member other) {
-    Long revision = majority.lowestAwaitedAbove(other.applied);
-    if (other.asking || revision == null) {
+    Long figure = majority.lowestAwaitedAbove(other.reached);
+    if (figure == null || other.asked.floor(figure) != null) {
       return;
     }
-    other.asking = true;
-    other
-        .peer
-        .awaitApplied(revision)
+    other.asked.add(figure);
+    question
+        .apply(other.peer, figure)
         .whenComplete(
-            (applied, failure) -> {
+            (reached, failure) -> {
               if (failure == null) {
-                loop.execute(() -> heard(other, applied));
+                loop.execute(() -> heard(other, figure, reached));
               } else {
-                loop.schedule(RETRY, () -> heard(other, -1));
+                loop.schedule(RETRY, () -> heard(other, figure, -1));
               }
             });
   }
 
-  private void heard(Member other, long applied) {
-    other.asking = false;
-    other.applied = Math.max(other.applied, applied);
-    refresh();
+  private void heard(Member other, long asked, long reached) {
+    other.asked.remove(asked);
+    other.reached = Math.max(other.reached, reached);
+    count();
   }
 }

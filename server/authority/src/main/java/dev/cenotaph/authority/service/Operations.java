@@ -101,7 +101,7 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<Long> position() {
-    return access.read(View::position);
+    return access.read(view -> view.show(view.position()));
   }
 
   @Override

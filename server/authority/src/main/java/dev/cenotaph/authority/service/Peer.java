@@ -7,6 +7,9 @@ public interface Peer {
   /** Gives the node's revision once it has applied this one, or fails within a few seconds. */
   CompletableFuture<Long> awaitApplied(long revision);
 
+  /** The same for the position in the fence log that the node {@link Leases vouches} for. */
+  CompletableFuture<Long> awaitVouched(long position);
+
   /** Whether the node knows that the authority's disks are not old. Fails within a few seconds. */
   CompletableFuture<Boolean> cleared();
 }

@@ -5,22 +5,29 @@ import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A revision that only rises, and those who wait for it. Any thread may read the value, and only
- * its loop may do more.
+ * A figure that only rises, and those who wait for it. Any thread may read the value, and only its
+ * loop may do more.
  */
 final class Watermark {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final Loop loop;
-  private final String whenLate;
+  private final Duration patience;
+  private final Supplier<String> whenLate;
   private final NavigableMap<Long, CompletableFuture<Long>> awaited = new TreeMap<>();
   private volatile long value = -1;
 
   Watermark(Loop loop, String whenLate) {
+    this(loop, PATIENCE, () -> whenLate);
+  }
+
+  Watermark(Loop loop, Duration patience, Supplier<String> whenLate) {
     this.loop = loop;
+    this.patience = patience;
     this.whenLate = whenLate;
   }
 
@@ -29,36 +36,36 @@ final class Watermark {
     return value;
   }
 
-  /** Gives the value once it has reached the revision. All who wait for one share a deadline. */
-  CompletableFuture<Long> await(long revision) {
+  /** Gives the value once it has reached the figure. All who wait for one share a deadline. */
+  CompletableFuture<Long> await(long figure) {
     loop.checkOnLoop();
-    if (revision <= value) {
+    if (figure <= value) {
       return CompletableFuture.completedFuture(value);
     }
     return awaited.computeIfAbsent(
-        revision,
+        figure,
         absent -> {
-          loop.schedule(PATIENCE, () -> giveUp(revision));
+          loop.schedule(patience, () -> giveUp(figure));
           return new CompletableFuture<>();
         });
   }
 
-  @Nullable Long lowestAwaitedAbove(long revision) {
-    return awaited.higherKey(revision);
+  @Nullable Long lowestAwaitedAbove(long figure) {
+    return awaited.higherKey(figure);
   }
 
-  void advance(long revision) {
+  void advance(long figure) {
     loop.checkOnLoop();
-    value = Math.max(value, revision);
+    value = Math.max(value, figure);
     while (!awaited.isEmpty() && awaited.firstKey() <= value) {
       awaited.pollFirstEntry().getValue().complete(value);
     }
   }
 
-  private void giveUp(long revision) {
-    CompletableFuture<Long> late = awaited.remove(revision);
+  private void giveUp(long figure) {
+    CompletableFuture<Long> late = awaited.remove(figure);
     if (late != null) {
-      late.completeExceptionally(new UnavailableException(whenLate));
+      late.completeExceptionally(new UnavailableException(whenLate.get()));
     }
   }
 }

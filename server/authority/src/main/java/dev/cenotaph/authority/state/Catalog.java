@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * Finds erasures in one {@link View}. Each filter is a set of positions, worked out from ranges or
@@ -25,8 +26,11 @@ public final class Catalog {
   private final FenceLog log;
   private final Completion completion;
   private final ControlView controls;
+  private final LongConsumer watcher;
 
-  Catalog(long end, FenceLog log, Completion completion, ControlView controls) {
+  Catalog(
+      long end, FenceLog log, Completion completion, ControlView controls, LongConsumer watcher) {
+    this.watcher = watcher;
     this.end = end;
     this.log = log;
     this.completion = completion;
@@ -49,7 +53,9 @@ public final class Catalog {
 
   /** A subject's entries. */
   public Positions of(String subject) {
-    return Positions.of(log.history(subject)).intersect(Positions.range(1, end));
+    Positions all = Positions.of(log.history(subject)).intersect(Positions.range(1, end));
+    watcher.accept(all.last());
+    return all;
   }
 
   /** The newest erasures with a ticket, at or below a position. */
@@ -79,6 +85,7 @@ public final class Catalog {
         .intersect(Positions.range(1, end))
         .forEachRange(
             (first, last) -> {
+              watcher.accept(last);
               List<Fence> fences = log.read(first, last);
               List<Intent> intents = completion.records().intents(first, fences.size());
               for (int i = 0; i < fences.size(); i++) {

@@ -138,7 +138,10 @@ public final class FenceState {
     long mark = controls.mark(command.getMarkId());
     view = newView();
     Answer.Builder answer = Answer.newBuilder();
-    outcomes.forEach(outcome -> answer.addOutcomes(outcome.setRevision(revision).setMark(mark)));
+    outcomes.forEach(
+        outcome ->
+            answer.addOutcomes(
+                outcome.setRevision(revision).setPosition(log.position()).setMark(mark)));
     return answer.build().toByteString();
   }
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -47,6 +48,7 @@ public final class View {
   private final RecoveryEpoch epoch;
   private final ControlView controls;
   private final ShardBook shards;
+  private final LongConsumer watcher;
   private final Supplier<Long> roster = Suppliers.memoize(this::countRoster);
 
   View(
@@ -69,6 +71,32 @@ public final class View {
     this.head = log.head();
     this.log = log;
     this.completion = completion;
+    watcher = position -> {};
+  }
+
+  private View(View same, LongConsumer watcher) {
+    revision = same.revision;
+    head = same.head;
+    log = same.log;
+    completion = same.completion;
+    longestLeasesMs = same.longestLeasesMs;
+    directives = same.directives;
+    lapses = same.lapses;
+    epoch = same.epoch;
+    controls = same.controls;
+    shards = same.shards;
+    this.watcher = watcher;
+  }
+
+  /** The same state, which gives the watcher the position of each fence that it shows. */
+  public View watched(LongConsumer watcher) {
+    return new View(this, watcher);
+  }
+
+  /** Returns a position that the reader will show as an erasure's or a reopening's. */
+  public long show(long position) {
+    watcher.accept(position);
+    return position;
   }
 
   /**
@@ -94,7 +122,7 @@ public final class View {
   }
 
   public Catalog catalog() {
-    return new Catalog(position(), log, completion, controls);
+    return new Catalog(position(), log, completion, controls, watcher);
   }
 
   public LogHead head() {
@@ -113,7 +141,7 @@ public final class View {
   public List<Fence> fences(long after, long limit) {
     return after >= position()
         ? List.of()
-        : log.read(after + 1, Math.min(position(), after + limit));
+        : log.read(after + 1, show(Math.min(position(), after + limit)));
   }
 
   /** Like {@link #fences}, with who asked for each and when. */
@@ -234,7 +262,7 @@ public final class View {
     if (id < 1 || id > position() || !Generations.isTombstone(log.get(id).getGeneration())) {
       return List.of();
     }
-    return completion.duties(id, log.get(id).getSubject()).stream()
+    return completion.duties(show(id), log.get(id).getSubject()).stream()
         .filter(
             duty ->
                 !duty.store().hasRetired()
@@ -250,15 +278,26 @@ public final class View {
 
   /** Up to {@code limit} of the lapses whose numbers follow one. */
   public List<Lapse> lapses(long after, long limit) {
-    return LongStream.range(Math.max(0, after), lapses)
-        .limit(limit)
-        .mapToObj(before -> completion.records().custody().lapse(before + 1))
-        .toList();
+    List<Lapse> page =
+        LongStream.range(Math.max(0, after), lapses)
+            .limit(limit)
+            .mapToObj(before -> completion.records().custody().lapse(before + 1))
+            .toList();
+    page.forEach(lapse -> show(lapse.getErasureId()));
+    return page;
   }
 
   public boolean isRetired(String store) {
     Registration known = completion.registry().store(store);
     return known != null && known.hasRetired();
+  }
+
+  /** Whether the store of a copy, by its name, was retired before a time. */
+  public boolean retiredBefore(String copy, long epochMs) {
+    Registration known = completion.registry().store(Registry.storeOf(copy));
+    return known != null
+        && known.hasRetired()
+        && known.getRetired().getIntent().getAtMs() < epochMs;
   }
 
   /** The nodes, in service and not written off, that have ever started. */
@@ -292,7 +331,10 @@ public final class View {
   }
 
   private long[] positions(String subject) {
-    return Arrays.stream(log.history(subject)).filter(at -> at <= position()).toArray();
+    return Arrays.stream(log.history(subject))
+        .filter(at -> at <= position())
+        .map(this::show)
+        .toArray();
   }
 
   private Act act(long position, Fence fence) {

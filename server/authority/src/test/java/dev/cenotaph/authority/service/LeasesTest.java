@@ -1,8 +1,11 @@
 package dev.cenotaph.authority.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
 import java.time.Duration;
@@ -64,11 +67,7 @@ class LeasesTest extends AuthorityFixture {
 
   @Test
   void restartedMembersAssumeThatTheyGaveAFullLease() {
-    cluster.members.forEach(member -> member.start(MAP));
-    authority = node(0).operations();
-    loop.pass(Duration.ofMillis(100));
-    // No store node attests here, so an operator vouches for the disks.
-    var unused = authority.controls().change(Control.newBuilder().setConfirmHolds(true), "ann");
+    restartMembers();
     CompletableFuture<?> call = request("a");
     loop.pass(Duration.ofMillis(LEASE_MS));
     assertThat(call).isNotDone();
@@ -103,18 +102,121 @@ class LeasesTest extends AuthorityFixture {
     assertThat(node(1).barriers().answer(first)).isPresent();
   }
 
+  @Test
+  void aRetiredHolderThatGoesOnAskingDelaysOnlyUntilItsLastLeaseEnds() {
+    retire();
+    CompletableFuture<?> first = request("a");
+    assertThat(first).isNotDone();
+    for (int ms = 0; ms < LEASE_MS + 400; ms += 100) {
+      loop.pass(Duration.ofMillis(100));
+      barrier(2, 0);
+    }
+
+    assertThat(first).isCompleted();
+    assertThat(request("b")).isCompleted();
+  }
+
+  @Test
+  void restartedMembersDoNotWaitForAStoreThatWasRetiredLongAgo() {
+    retire();
+    loop.pass(Duration.ofMinutes(3));
+    restartMembers();
+
+    assertThat(request("a")).isCompleted();
+  }
+
+  @Test
+  void aSilentHolderDelaysOnlyTheAnswersThatShowAFenceWhichItLacks() {
+    CompletableFuture<?> earlier = request("earlier");
+    barrier(2, 1);
+    assertThat(settled(earlier)).isCompleted();
+    CompletableFuture<?> erasure = request("a");
+
+    for (int member = 0; member < 3; member++) {
+      Authority at = node(member).operations();
+      List<CompletableFuture<?>> showing =
+          List.of(
+              settled(at.subject("a")),
+              settled(at.history("a")),
+              settled(at.erasure(2)),
+              settled(at.acts(0, 10)),
+              settled(at.position()),
+              settled(at.custodian().aftermath(2)),
+              settled(at.controls().read(view -> view.catalog().entries(Positions.of(2)))));
+      List<CompletableFuture<?>> others =
+          List.of(
+              settled(at.subject("bystander")),
+              settled(at.subject("earlier")),
+              settled(at.erasure(1)),
+              settled(at.stores()),
+              settled(at.controls().read(View::shards)),
+              settled(node(member).participants().head()));
+      assertThat(showing).noneMatch(CompletableFuture::isDone);
+      assertThat(others).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+    assertThat(settled(participants.start(startRequest("ledger-0", 2, 1)))).isCompleted();
+    assertThat(erasure).isNotDone();
+  }
+
+  @Test
+  void anErasureOutlastsADeadHoldersUsualLease() {
+    barrier(2, 0, 5500);
+    CompletableFuture<?> call = request("a");
+    loop.pass(Duration.ofSeconds(6));
+    assertThat(call).isNotDone();
+
+    loop.pass(Duration.ofMillis(300));
+    assertThat(call).isCompleted();
+  }
+
+  @Test
+  void anErasureThatCannotOutlastALeaseNamesItsHolder() {
+    barrier(2, 0, 40_000);
+    CompletableFuture<?> call = node(1).operations().erase(List.of(change("a", 0)), "ann");
+    loop.pass(Duration.ofSeconds(14));
+
+    assertThat(call).isDone();
+    assertThatThrownBy(call::join).hasMessageContaining("once search-0 has it");
+  }
+
+  @Test
+  void aReportCountsThoughItClaimsNoLease() {
+    CompletableFuture<?> call = request("a");
+    barrier(2, 1, 0);
+
+    assertThat(settled(call)).isCompleted();
+  }
+
+  /** Its answer waits for witnesses, and no store node attests here. */
+  private void retire() {
+    var unused = settled(authority.retire("search", "ann"));
+    assertThat(authority.controls().peek(view -> view.isRetired("search"))).contains(true);
+  }
+
+  private void restartMembers() {
+    cluster.members.forEach(member -> member.start(MAP));
+    authority = node(0).operations();
+    loop.pass(Duration.ofMillis(100));
+    // No store node attests here, so an operator vouches for the disks.
+    var unused = authority.controls().change(Control.newBuilder().setConfirmHolds(true), "ann");
+  }
+
   private CompletableFuture<?> request(String subject) {
     return settled(authority.erase(List.of(change(subject, 0)), "ann"));
   }
 
   /** Only members 1 and 2 hear it, so the member that acknowledges knows of no lease. */
   private void barrier(long incarnation, long position) {
+    barrier(incarnation, position, incarnation == 2 ? LEASE_MS : 0);
+  }
+
+  private void barrier(long incarnation, long position, int leaseMs) {
     BarrierRequest request =
         BarrierRequest.newBuilder()
             .setRound(1)
             .setFrom(incarnation("search-0", incarnation))
             .setPosition(position)
-            .setLease(LeaseClaim.newBuilder().setLengthMs(incarnation == 2 ? LEASE_MS : 0))
+            .setLease(LeaseClaim.newBuilder().setLengthMs(leaseMs))
             .build();
     node(1).barriers().answer(request);
     node(2).barriers().answer(request);

@@ -106,6 +106,11 @@ final class MemoryCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Long> awaitVouched(long position) {
+      return node.awaitVouched(position);
+    }
+
+    @Override
     public CompletableFuture<Boolean> cleared() {
       return CompletableFuture.completedFuture(node.witnesses().cleared());
     }

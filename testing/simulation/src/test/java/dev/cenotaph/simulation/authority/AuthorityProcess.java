@@ -143,6 +143,12 @@ public final class AuthorityProcess implements Endpoint {
       }
 
       @Override
+      public CompletableFuture<Long> awaitVouched(long position) {
+        return network.call(
+            inbox, other.address(), PEER_DEADLINE, to -> to.node.awaitVouched(position));
+      }
+
+      @Override
       public CompletableFuture<Boolean> cleared() {
         return network.call(
             inbox,
