@@ -165,16 +165,8 @@ public final class RedisCache {
     long began = System.nanoTime();
     while (System.nanoTime() - began < AUDIT_PATIENCE.toNanos()) {
       Thread.sleep(AUDIT_POLL_MS);
-      List<String> queue =
-          redis.hmget(Script.REFUSALS, "boot", "shipped", "earlier_boot", "earlier_last");
-      String bootId = Long.toString(event.bootId());
-      // An agent that takes over starts a new boot id, and ships the earlier one's events too.
-      boolean carriedOver =
-          bootId.equals(queue.get(2)) && event.sequence() <= Long.parseLong(queue.get(3));
-      if (!bootId.equals(queue.get(0)) && !carriedOver) {
-        return false;
-      }
-      if (queue.get(1) != null && Long.parseLong(queue.get(1)) >= event.sequence()) {
+      String shipped = redis.get(Script.receipt(event.bootId()));
+      if (shipped != null && Long.parseLong(shipped) >= event.sequence()) {
         return true;
       }
     }

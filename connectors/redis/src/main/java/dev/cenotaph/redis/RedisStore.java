@@ -161,7 +161,10 @@ public final class RedisStore implements SharedStore {
   @Override
   public void forget(RefusalBatch shipped) throws IOException {
     long last = shipped.getRefusals(shipped.getRefusalsCount() - 1).getSequence();
-    server.step("forget", Long.toString(shipped.getBootId()), Long.toString(last));
+    server.step(
+        "forget",
+        List.of(Script.receipt(shipped.getBootId())),
+        List.of(Long.toString(shipped.getBootId()), Long.toString(last)));
   }
 
   @Override

@@ -17,6 +17,8 @@ final class Script {
   static final String OWN_PREFIX = "cenotaph:";
   static final String FENCES = OWN_PREFIX + "fences";
   static final String REFUSALS = OWN_PREFIX + "refusals";
+  private static final List<String> OWN_KEYS =
+      List.of(FENCES, REFUSALS, FENCES + ":seal", REFUSALS + ":seal");
 
   /** A full server refuses this one whole, so a write is never half done. */
   static final Script WRITE = new Script("app.lua", "no-cluster");
@@ -39,9 +41,14 @@ final class Script {
     name = Hashing.sha1().hashBytes(source).toString().getBytes(UTF_8);
   }
 
+  /** The key that says up to which sequence a boot id's refusals are on an agent's disk. */
+  static String receipt(long bootId) {
+    return REFUSALS + ":shipped:" + bootId;
+  }
+
   /** A nil in the answer becomes the empty string. */
   List<String> run(UnifiedJedis redis, List<String> keys, List<String> args) {
-    List<byte[]> allKeys = bytes(Stream.concat(Stream.of(FENCES, REFUSALS), keys.stream()));
+    List<byte[]> allKeys = bytes(Stream.concat(OWN_KEYS.stream(), keys.stream()));
     List<byte[]> allArgs = bytes(args.stream());
     Object answer;
     try {

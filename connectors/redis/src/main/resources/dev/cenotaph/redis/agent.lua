@@ -4,9 +4,10 @@
 local verb, owner, least_serial = unpack(ARGV, 1, 3)
 local args = {unpack(ARGV, 4)}
 local steps = {}
+local RECEIPT_MS = 60000
 
 local function changed()
-  redis.call('HINCRBY', FENCES, 'serial', 1)
+  seal(FENCES_SEAL, redis.call('HINCRBY', FENCES, 'serial', 1))
 end
 
 function steps.inspect()
@@ -30,19 +31,16 @@ function steps.claim()
   local node, cluster, pattern, watched_lineage, watched_serial = unpack(args)
   local earlier_owner, run, lineage, serial =
     unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'lineage', 'serial'))
-  if lineage ~= watched_lineage or run ~= run_id() or earlier_owner == ''
-      or tonumber(serial) < tonumber(watched_serial) then
+  local unbroken = run == run_id() and earlier_owner ~= '' and sealed(FENCES_SEAL, serial)
+  if not unbroken or lineage ~= watched_lineage or tonumber(serial) < tonumber(watched_serial) then
     lineage = owner
     redis.call('HDEL', FENCES, 'lease_till')
   end
   redis.call('HSET', FENCES, 'version', VERSION, 'pattern', pattern, 'node', node,
     'cluster', cluster, 'owner', owner, 'run', run_id(), 'lineage', lineage)
   redis.call('HSETNX', FENCES, 'position', 0)
-  -- Later refusals get a new boot id. Writers that wait for earlier ones are told where those end.
-  local boot_id, last = unpack(redis.call('HMGET', REFUSALS, 'boot', 'last'))
-  if redis.call('HDEL', REFUSALS, 'run') == 1 then
-    redis.call('HSET', REFUSALS, 'earlier_boot', boot_id, 'earlier_last', last)
-  end
+  -- Later refusals get a new boot id.
+  redis.call('HDEL', REFUSALS, 'run', 'earlier_boot', 'earlier_last')
   changed()
   return {run_id(), lineage}
 end
@@ -95,14 +93,14 @@ end
 -- Empty for a key that has gone. What the library did not write counts as generation 1.
 function steps.generations()
   local found = {}
-  for i = 3, #KEYS do
-    found[i - 2] = stamp(KEYS[i]) or redis.call('EXISTS', KEYS[i]) == 1 and '1' or ''
+  for i = OWN_KEYS + 1, #KEYS do
+    found[i - OWN_KEYS] = stamp(KEYS[i]) or redis.call('EXISTS', KEYS[i]) == 1 and '1' or ''
   end
   return found
 end
 
 function steps.value()
-  local key = KEYS[3]
+  local key = KEYS[OWN_KEYS + 1]
   if stamp(key) then
     return {stamp(key), redis.call('HGET', key, VALUE)}
   end
@@ -114,8 +112,8 @@ end
 -- are spared whatever the caller believed.
 function steps.remove()
   local removed = {}
-  for i = 1, #KEYS - 2 do
-    local key, current = KEYS[i + 2], tonumber(fence(args[2 * i - 1]) or 0)
+  for i = 1, #KEYS - OWN_KEYS do
+    local key, current = KEYS[i + OWN_KEYS], tonumber(fence(args[2 * i - 1]) or 0)
     local generation = tonumber(stamp(key) or 1)
     local dead = generation <= tonumber(args[2 * i]) and (current % 2 == 0 or generation < current)
     removed[i] = digits(dead and redis.call('UNLINK', key) or 0)
@@ -139,8 +137,10 @@ function steps.refusals()
   return events
 end
 
--- A boot id and its last sequence. The queue may have been evicted and begun again meanwhile.
+-- A boot id and its last sequence. The queue may have been evicted and begun again meanwhile, so
+-- writers wait for a receipt that names their own boot id.
 function steps.forget()
+  redis.call('SET', KEYS[OWN_KEYS + 1], args[2], 'PX', RECEIPT_MS)
   for sequence = shipped() + 1, tonumber(args[2]) do
     local event = redis.call('HGET', REFUSALS, digits(sequence))
     if not event or string.match(event, '^%S+') ~= args[1] then
@@ -159,7 +159,7 @@ if verb ~= 'inspect' and verb ~= 'last_beat' and verb ~= 'claim' then
     fail('the server has been restarted or replaced')
   elseif stored_owner ~= owner then
     fail('the fences belong to another incarnation')
-  elseif tonumber(serial) < tonumber(least_serial) then
+  elseif tonumber(serial) < tonumber(least_serial) or not sealed(FENCES_SEAL, serial) then
     redis.call('HDEL', FENCES, 'lease_till')
     redis.call('HSET', FENCES, 'owner', '')
     fail('the data has been rolled back')

@@ -1,14 +1,20 @@
 -- An app's read or write, judged and carried out in one step.
 local MAX_QUEUED_REFUSALS = 100000
 local AGENT_PATIENCE_MS = 3000
-local KEY = KEYS[3]
+local KEY = KEYS[OWN_KEYS + 1]
 local verb, pattern, least_position, subject = unpack(ARGV, 1, 4)
 
-local version, stored_pattern, node, leased_run, from, till, position = unpack(redis.call(
-  'HMGET', FENCES, 'version', 'pattern', 'node', 'run', 'lease_from', 'lease_till', 'position'))
+local version, stored_pattern, node, leased_run, from, till, position, serial =
+  unpack(redis.call('HMGET', FENCES,
+    'version', 'pattern', 'node', 'run', 'lease_from', 'lease_till', 'position', 'serial'))
 check_setup(version, stored_pattern, pattern)
 local run, now = run_id(), now_ms()
-local open = till and leased_run == run and tonumber(from) <= now and now < tonumber(till)
+if till and (now < tonumber(from) or tonumber(till) <= now) then
+  -- The lease is over for good, even if the clock comes back into it.
+  redis.pcall('HDEL', FENCES, 'lease_till')
+  till = false
+end
+local open = till and leased_run == run and sealed(FENCES_SEAL, serial)
   and tonumber(position) >= tonumber(least_position)
 local expected = fence(subject) or '1'
 
@@ -48,11 +54,12 @@ local boot_id, queue_run, shipped, last =
   unpack(redis.call('HMGET', REFUSALS, 'boot', 'run', 'shipped', 'last'))
 if (last or 0) - (shipped or 0) >= MAX_QUEUED_REFUSALS then
   return {'FULL'}
-elseif queue_run ~= run then
-  -- A restart may have rewound the sequence.
+elseif queue_run ~= run or not sealed(REFUSALS_SEAL, last) then
+  -- The sequence may have been rewound.
   boot_id = fresh_boot_id
 end
 local sequence = digits((last or 0) + 1)
+seal(REFUSALS_SEAL, sequence)
 redis.call('HSET', REFUSALS, 'boot', boot_id, 'run', run, 'last', sequence, sequence,
   table.concat({boot_id, sequence, reason, expected, observed, digits(now), subject}, ' '))
 -- While the agent is down, its queue stands still, and the app need not wait for it.

@@ -1,6 +1,7 @@
 -- Put in front of every script. The fences, the progress and the lease are fields of one key, so
 -- that eviction takes all of them or none. So are the queued refusals and their counters.
-local FENCES, REFUSALS = KEYS[1], KEYS[2]
+local FENCES, REFUSALS, FENCES_SEAL, REFUSALS_SEAL = unpack(KEYS, 1, 4)
+local OWN_KEYS = 4
 local VERSION = '1'
 local GENERATION, VALUE = 'cenotaph:generation', 'cenotaph:value'
 
@@ -18,6 +19,19 @@ end
 
 local function digits(number)
   return string.format('%.0f', number)
+end
+
+-- Data can go back while the server runs: by a full sync from a replica that was behind, by DEBUG
+-- RELOAD, or by RESTORE. Nothing in the data can show that, but the way it is held can. SETRANGE
+-- leaves a string in the raw encoding, and every load stores so short a string in another.
+local function seal(key, count)
+  redis.call('SETRANGE', key, 0, string.format('%020.0f', count))
+end
+
+-- Whether the count was sealed here, and nothing has been loaded since.
+local function sealed(key, count)
+  return redis.call('OBJECT', 'ENCODING', key) == 'raw'
+    and tonumber(redis.call('GET', key)) == tonumber(count)
 end
 
 local function fence(subject)

@@ -9,60 +9,21 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.Target;
-import dev.cenotaph.protocol.v1.Fence;
-import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Reason;
-import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisClient;
 
-/** The library against a real server. The test plays the agent. */
-@SuppressWarnings("NullAway.Init") // Set before each test.
-class FenceTest {
-  private static final ByteString VALUE = ByteString.copyFrom(new byte[] {0, -1, 10, -61});
-
-  private TestRedis server;
-  private RedisStore store;
-  private RedisClient pool;
-  private RedisCache cache;
-  private long position;
-
-  @BeforeAll
-  static void needsAServer() {
-    TestRedis.assumeInstalled();
-  }
-
-  @BeforeEach
-  void start(@TempDir Path folder) throws Exception {
-    server = new TestRedis(folder, false);
-    open();
-    store.engine().grant(() -> Duration.ofMinutes(5));
-    assertThat(put("ann", 1)).isEqualTo(new Outcome.Accepted());
-  }
-
-  @AfterEach
-  void stop() {
-    pool.close();
-    store.close();
-    server.close();
-  }
-
+class FenceTest extends CacheFixture {
   @Test
   void tombstoneHidesRowsBeforeTheSweepAndSparesOthers() throws Exception {
     assertThat(cache.get("ann", "k")).contains(new RedisCache.Entry(1, VALUE));
@@ -152,8 +113,7 @@ class FenceTest {
     server.raw(Jedis::save);
     fence("ann", 2);
     sweep("ann");
-    server.raw(
-        r -> r.sendCommand(() -> "DEBUG".getBytes(StandardCharsets.UTF_8), "RELOAD", "NOSAVE"));
+    server.reload();
 
     assertThatIOException()
         .isThrownBy(() -> store.engine().commit(Positions.of(1)))
@@ -276,53 +236,5 @@ class FenceTest {
     for (String bad : List.of("<subject>:<key>", "u:<subject><key>", "cen<subject>:<key>")) {
       assertThatIllegalArgumentException().isThrownBy(() -> new KeyPattern(bad));
     }
-  }
-
-  private void open() throws IOException {
-    store = server.takeCharge();
-    pool = server.config().connect();
-    cache = new RedisCache(pool, server.config().keys());
-  }
-
-  private void assertRefused(long generation, Reason reason, long expected) throws Exception {
-    FutureTask<Outcome> outcome = putLater(generation);
-    RefusalBatch batch = nextRefusals();
-    Refusal event = batch.getRefusals(0);
-    store.forget(batch);
-
-    assertThat(List.of(event.getSubject(), event.getReason())).containsExactly("ann", reason);
-    assertThat(event.getExpectedGeneration()).isEqualTo(expected);
-    assertThat(event.getObservedGeneration()).isEqualTo(generation);
-    assertThat(((Outcome.Refused) outcome.get()).refusal().sequence())
-        .isEqualTo(event.getSequence());
-    assertThat(store.refusals()).isEmpty();
-  }
-
-  private void assertClosed() throws InterruptedException {
-    assertThatIOException().isThrownBy(() -> cache.get("ann", "k")).withMessageContaining("closed");
-    assertThat(put("ann", 1)).isInstanceOf(Outcome.Unreachable.class);
-  }
-
-  private RefusalBatch nextRefusals() {
-    return await().until(store::refusals, batches -> !batches.isEmpty()).get(0);
-  }
-
-  private FutureTask<Outcome> putLater(long generation) {
-    FutureTask<Outcome> outcome = new FutureTask<>(() -> put("ann", generation));
-    new Thread(outcome).start();
-    return outcome;
-  }
-
-  private Outcome put(String subject, long generation) throws InterruptedException {
-    return cache.write(Write.put(subject, generation, "k", VALUE), Duration.ZERO);
-  }
-
-  private void fence(String subject, long generation) throws IOException {
-    Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
-    store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());
-  }
-
-  private long sweep(String subject) throws IOException {
-    return store.engine().sweep(List.of(new Target(subject, Long.MAX_VALUE)), 100)[0];
   }
 }

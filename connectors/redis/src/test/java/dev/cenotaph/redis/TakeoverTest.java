@@ -1,6 +1,5 @@
 package dev.cenotaph.redis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -90,7 +89,7 @@ class TakeoverTest {
     server.raw(Jedis::save);
     active.engine().commit(Positions.of(1));
     standby.lastBeat();
-    server.raw(redis -> redis.sendCommand(() -> "DEBUG".getBytes(UTF_8), "RELOAD", "NOSAVE"));
+    server.reload();
     standby.lastBeat();
 
     assertStartsAfresh(standby);

@@ -1,5 +1,6 @@
 package dev.cenotaph.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -72,6 +73,11 @@ public final class TestRedis implements AutoCloseable {
   void follow(TestRedis primary) {
     raw(redis -> redis.replicaof(HOST, primary.port));
     awaitInfo("master_link_status:up");
+  }
+
+  /** Puts the last snapshot back without a restart. */
+  void reload() {
+    raw(redis -> redis.sendCommand(() -> "DEBUG".getBytes(UTF_8), "RELOAD", "NOSAVE"));
   }
 
   public void crash() throws IOException {
