@@ -173,6 +173,14 @@ public final class StoreClient {
     return new Download(owner(subject).readRoute(), deadline, getRequest(subject, key), to).run();
   }
 
+  /** The same for a row of a {@link #list}, which an external store may give any text as a key. */
+  public boolean download(Row listed, OutputStream to) throws IOException, InterruptedException {
+    String subject = Ids.subject(listed.getSubject());
+    GetRequest request =
+        GetRequest.newBuilder().setSubject(subject).setKey(listed.getKey()).build();
+    return new Download(owner(subject).readRoute(), deadline, request, to).run();
+  }
+
   /** A page of one subject's rows. The first page's cursor is empty, as is the last one's next. */
   public CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
     ListRequest.Builder request = ListRequest.newBuilder().setSubject(Ids.subject(subject));

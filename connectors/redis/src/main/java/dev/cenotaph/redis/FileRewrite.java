@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.CommandObject;
@@ -21,37 +22,79 @@ import redis.clients.jedis.Protocol;
  * not made to start one.
  */
 final class FileRewrite implements Purger {
+  /** The field of the fences that says what the last purge covered. */
+  static final String MARK = "files_purged";
+
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final Server server;
+  private final @Nullable Boolean snapshot;
 
-  FileRewrite(Server server) {
+  /** {@code snapshot} is as in {@link RedisConfig}. */
+  FileRewrite(Server server, @Nullable Boolean snapshot) {
+    this.snapshot = snapshot;
     this.server = server;
   }
 
   @Override
   public void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException {
     Properties state = awaitIdle(throttle);
+    boolean hasSnapshot = hasSnapshot(state);
     if (isSet(state, "aof_enabled")) {
       rewrite(Protocol.Command.BGREWRITEAOF, "aof_last_bgrewrite_status", throttle);
     }
-    if (isSet(state, "rdb_saves") || isSet(state, "rdb_last_load_keys_loaded") || savesItself()) {
+    if (hasSnapshot) {
       rewrite(Protocol.Command.BGSAVE, "rdb_last_bgsave_status", throttle);
     }
-    server.save("purged", swept);
+    server.step("purged", Server.encode(swept));
   }
 
   @Override
   public Positions purged() throws IOException {
-    return server.positions("purged");
+    return server.positions(MARK);
   }
 
-  private boolean savesItself() throws IOException {
+  /** No command says whether the file exists, so this goes by what the server has done. */
+  private boolean hasSnapshot(Properties state) throws IOException {
+    if (Boolean.TRUE.equals(snapshot) || !setting("save").isEmpty() || hasSaved(state)) {
+      return true;
+    }
+    if (!isSet(state, "rdb_last_load_keys_loaded")) {
+      return false;
+    }
+    boolean wasReplica = number(state, "second_repl_offset") != -1;
+    if (!wasReplica || setting("repl-diskless-load").equals("disabled")) {
+      return true;
+    }
+    if (snapshot == null) {
+      throw new IOException(
+          "The server was a replica that may load without a file, so it cannot be told whether it"
+              + " has a snapshot. Set \"snapshot\" to true or false in the store's file, and restart"
+              + " the agent");
+    }
+    return false;
+  }
+
+  /**
+   * CONFIG RESETSTAT zeroes the count of saves. The time of the last one stays, and is the time of
+   * the start if there was none. Both times are in whole seconds.
+   */
+  private static boolean hasSaved(Properties state) {
+    long startedAtS =
+        number(state, "server_time_usec") / 1_000_000 - number(state, "uptime_in_seconds");
+    return isSet(state, "rdb_saves") || number(state, "rdb_last_save_time") > startedAtS + 1;
+  }
+
+  private static long number(Properties state, String field) {
+    return Long.parseLong(state.getProperty(field, "-1"));
+  }
+
+  private String setting(String name) throws IOException {
     CommandObject<Map<String, String>> ask =
         new CommandObject<>(
-            new CommandArguments(Protocol.Command.CONFIG).add("GET").add("save"),
+            new CommandArguments(Protocol.Command.CONFIG).add("GET").add(name),
             BuilderFactory.STRING_MAP);
-    return !server.unguarded(redis -> redis.executeCommand(ask)).getOrDefault("save", "").isEmpty();
+    return server.unguarded(redis -> redis.executeCommand(ask)).getOrDefault(name, "");
   }
 
   private void rewrite(Protocol.Command command, String status, Throttle throttle)
@@ -67,7 +110,7 @@ final class FileRewrite implements Purger {
     while (true) {
       throttle.rest();
       Properties state = new Properties();
-      state.load(new StringReader(server.unguarded(redis -> redis.info("persistence"))));
+      state.load(new StringReader(server.unguarded(redis -> redis.info())));
       if (Stream.of("rdb_bgsave_in_progress", "aof_rewrite_in_progress", "aof_rewrite_scheduled")
           .noneMatch(field -> isSet(state, field))) {
         return state;

@@ -1,7 +1,10 @@
 package dev.cenotaph.redis;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyPattern {
   private static final Pattern FORM =
       Pattern.compile("([!-~&&[^<>]]+)<subject>([!-~&&[^<>%\\p{Alnum}]][!-~&&[^<>]]*)<key>");
+
+  /** No key of the library's begins so, because of the space. */
+  private static final String WHOLE_NAME = "name ";
 
   private final String text;
   private final String prefix;
@@ -50,16 +56,50 @@ public final class KeyPattern {
         : null;
   }
 
-  String keyOf(String name) {
-    return name.substring(name.indexOf(stop, prefix.length()) + separator.length());
+  /**
+   * What an export calls a subject's key. Another client may have written a name that is not UTF-8,
+   * or that spells the subject in another way. Such a name is given whole, with C's escapes.
+   */
+  String keyOf(String subject, String name) {
+    String key =
+        bytes(name.substring(name.indexOf(stop, prefix.length()) + separator.length()))
+            .toStringUtf8();
+    return !key.startsWith(WHOLE_NAME) && nameOf(subject, key).equals(name)
+        ? key
+        : WHOLE_NAME + TextFormat.escapeBytes(bytes(name));
+  }
+
+  /** The reverse of {@link #keyOf}. */
+  String nameOf(String subject, String key) {
+    if (!key.startsWith(WHOLE_NAME)) {
+      return name(subject, ByteString.copyFromUtf8(key).toString(ISO_8859_1));
+    }
+    try {
+      String name =
+          TextFormat.unescapeBytes(key.substring(WHOLE_NAME.length())).toString(ISO_8859_1);
+      checkArgument(subject.equals(subjectOf(name)), "The key is not this subject's");
+      return name;
+    } catch (TextFormat.InvalidEscapeSequenceException e) {
+      throw new IllegalArgumentException("The key is malformed", e);
+    }
+  }
+
+  private static ByteString bytes(String name) {
+    return ByteString.copyFrom(name, ISO_8859_1);
   }
 
   String everyone() {
     return beginningWith(prefix);
   }
 
-  String only(String subject) {
-    return beginningWith(name(subject, ""));
+  /**
+   * Matches all of a subject's keys. It matches some others too if the subject has a percent sign,
+   * which another client may have left as it is.
+   */
+  String covering(String subject) {
+    String all = name(subject, "");
+    return beginningWith(
+        subject.contains("%") ? all.substring(0, all.indexOf('%', prefix.length())) : all);
   }
 
   private static String beginningWith(String literal) {

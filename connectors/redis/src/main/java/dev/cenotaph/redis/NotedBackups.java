@@ -51,7 +51,7 @@ public final class NotedBackups implements BackupCatalog {
     try (UnifiedJedis pool = config.connect()) {
       long nowMs = System.currentTimeMillis();
       String swept = Server.call(pool, redis -> field(redis, "progress"));
-      String purged = Server.call(pool, redis -> field(redis, "purged"));
+      String purged = Server.call(pool, redis -> field(redis, FileRewrite.MARK));
       String note =
           Json.MAPPER.writeValueAsString(new Note(nowMs, nowMs + kept.toMillis(), swept, purged));
       Server.call(pool, redis -> redis.hset(KEY, id, note));

@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.Json;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.RedisClient;
 
 /**
@@ -13,8 +14,9 @@ import redis.clients.jedis.RedisClient;
  *
  * @param url straight to the primary, with the database's number if that is not 0
  * @param pattern a {@link KeyPattern}
+ * @param snapshot whether the server keeps a snapshot file, or null to go by what it has done
  */
-public record RedisConfig(String url, String pattern) {
+public record RedisConfig(String url, String pattern, @Nullable Boolean snapshot) {
   /** What the driver takes. It would fail only on connecting, and could quote the password. */
   private static final Pattern URL =
       Pattern.compile(
@@ -26,6 +28,10 @@ public record RedisConfig(String url, String pattern) {
         "url must be like redis://HOST:6379 or rediss://USER:PASSWORD@HOST:6379/0");
     checkArgument(pattern != null, "pattern is missing");
     pattern = new KeyPattern(pattern).toString();
+  }
+
+  public RedisConfig(String url, String pattern) {
+    this(url, pattern, null);
   }
 
   public static RedisConfig read(Path file) {

@@ -25,16 +25,20 @@ import java.util.Optional;
 
 /** A Redis or Valkey database, as its agent sees it. */
 public final class RedisStore implements SharedStore {
+  /** So a page takes a fraction of a second, however large the database. */
+  private static final int PAGE_STEPS = 100;
+
   private final Server server;
   private final KeyPattern pattern;
   private final RedisEngine engine;
   private final KeyScan scan;
-  private final String address;
+  private final ListedKeys listedKeys = new ListedKeys();
+  private final RedisConfig config;
 
-  private RedisStore(Server server, KeyPattern pattern, String address) {
-    this.address = address;
+  private RedisStore(Server server, RedisConfig config) {
+    this.config = config;
     this.server = server;
-    this.pattern = pattern;
+    pattern = config.keys();
     engine = new RedisEngine(server, pattern);
     scan = new KeyScan(server, pattern);
   }
@@ -53,7 +57,7 @@ public final class RedisStore implements SharedStore {
     Server server = new Server(config.connect(), new Server.Setup(node, cluster, config.pattern()));
     try {
       server.inspect();
-      return new RedisStore(server, config.keys(), config.url().replaceFirst("//.*@", "//"));
+      return new RedisStore(server, config);
     } catch (IOException e) {
       server.close();
       throw e;
@@ -72,7 +76,7 @@ public final class RedisStore implements SharedStore {
 
   @Override
   public Custody custody() {
-    return new Custody(scan, new FileRewrite(server), new NotedBackups(server));
+    return new Custody(scan, new FileRewrite(server, config.snapshot()), new NotedBackups(server));
   }
 
   @Override
@@ -92,7 +96,7 @@ public final class RedisStore implements SharedStore {
 
   @Override
   public String address() {
-    return address;
+    return config.url().replaceFirst("//.*@", "//");
   }
 
   @Override
@@ -100,35 +104,49 @@ public final class RedisStore implements SharedStore {
     return Optional.of(server.claim().lineage());
   }
 
-  /** A page ends where a SCAN does, so it may pass the limit by a few rows. */
+  /**
+   * A page ends where a SCAN does, so it may pass the limit. It is empty if the subject has no key
+   * in the stretch that one call covers.
+   */
   @Override
   public RowPage list(String subject, String cursor, int limit) throws IOException {
     checkArgument(cursor.matches("\\d{0,18}"), "The cursor is malformed");
     RowPage.Builder rows = RowPage.newBuilder();
     String at = cursor.isEmpty() ? Server.START : cursor;
     long bytes = 0;
+    int steps = 0;
+    ListedKeys.Page listed = listedKeys.from(subject, at);
     do {
-      Server.Page page = server.scan(at, pattern.only(subject), limit - rows.getRowsCount());
+      Server.Page page = server.scan(at, pattern.covering(subject), Server.stride(limit, steps));
       for (String name : page.names()) {
-        for (Row row : get(subject, pattern.keyOf(name)).stream().toList()) {
+        Row row = subject.equals(pattern.subjectOf(name)) ? row(subject, name).orElse(null) : null;
+        if (row != null && listed.add(name)) {
           bytes += row.getSize();
           rows.addRows(bytes > Limits.VALUE_BYTES ? row.toBuilder().clearValue().build() : row);
         }
       }
       at = page.next();
-    } while (!at.equals(Server.START) && rows.getRowsCount() <= limit / 2);
-    return rows.setNext(at.equals(Server.START) ? "" : at).build();
+    } while (!at.equals(Server.START) && rows.getRowsCount() <= limit / 2 && ++steps < PAGE_STEPS);
+    if (!at.equals(Server.START)) {
+      listed.endAt(at);
+      rows.setNext(at);
+    }
+    return rows.build();
   }
 
   @Override
   public Optional<Row> get(String subject, String key) throws IOException {
-    List<String> found = server.step("value", List.of(pattern.name(subject, key)), List.of());
+    return row(subject, pattern.nameOf(subject, key));
+  }
+
+  private Optional<Row> row(String subject, String name) throws IOException {
+    List<String> found = server.step("value", List.of(name), List.of());
     return found.isEmpty()
         ? Optional.empty()
         : Optional.of(
             Row.newBuilder()
                 .setSubject(subject)
-                .setKey(key)
+                .setKey(pattern.keyOf(subject, name))
                 .setGeneration(Long.parseLong(found.get(0)))
                 .setValue(ByteString.copyFrom(found.get(1), ISO_8859_1))
                 .setSize(found.get(1).length())

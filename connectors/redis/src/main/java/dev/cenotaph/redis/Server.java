@@ -116,6 +116,14 @@ final class Server implements Closeable {
     }
   }
 
+  /**
+   * How many keys to look at in search of some rows, after some steps that found too few. It starts
+   * small, in case most keys are wanted, and doubles, so that a low limit does not slow a pass.
+   */
+  static int stride(int rows, int steps) {
+    return (int) Math.min(STEP_KEYS, Math.scalb((double) rows, steps));
+  }
+
   Page scan(String cursor, String glob, int keys) throws IOException {
     List<String> answer = step("scan", cursor, glob, Integer.toString(Math.min(keys, STEP_KEYS)));
     return new Page(answer.subList(1, answer.size()), answer.get(0));
@@ -135,7 +143,11 @@ final class Server implements Closeable {
   }
 
   void save(String field, Positions positions) throws IOException {
-    step("save", field, positions.toMessage().toByteString().toString(ISO_8859_1));
+    step("save", field, encode(positions));
+  }
+
+  static String encode(Positions positions) {
+    return positions.toMessage().toByteString().toString(ISO_8859_1);
   }
 
   static Positions decode(String stored) throws IOException {

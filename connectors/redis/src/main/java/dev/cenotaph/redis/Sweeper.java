@@ -2,6 +2,7 @@ package dev.cenotaph.redis;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,13 +36,12 @@ final class Sweeper {
         .sorted(Comparator.comparingLong(i -> targets.get(i).throughGeneration()))
         .forEach(i -> wanted.put(targets.get(i).subject(), i));
     String first = targets.get(0).subject();
-    // Another client may have left a percent sign as it is, and the verifier would count that key.
-    String glob =
-        wanted.size() == 1 && !first.contains("%") ? pattern.only(first) : pattern.everyone();
+    String glob = wanted.size() == 1 ? pattern.covering(first) : pattern.everyone();
+    int steps = 0;
     long[] removed = new long[targets.size()];
     // Only a pass from the start can show that nothing is left.
     for (int ends = cursor.equals(Server.START) ? 1 : 2; ends > 0 && !wanted.isEmpty(); ) {
-      Server.Page page = server.scan(cursor, glob, limit);
+      Server.Page page = server.scan(cursor, glob, Server.stride(limit, steps++));
       List<Doomed> found = new ArrayList<>();
       for (String name : page.names()) {
         Integer index = wanted.get(pattern.subjectOf(name));
@@ -49,10 +49,12 @@ final class Sweeper {
           found.add(new Doomed(name, targets.get(index)));
         }
       }
-      for (Doomed gone : remove(server, found)) {
-        removed[requireNonNull(wanted.get(gone.target().subject()))]++;
-      }
-      if (!found.isEmpty()) {
+      for (List<Doomed> part : Lists.partition(found, limit)) {
+        List<Doomed> due =
+            part.stream().filter(row -> wanted.containsKey(row.target().subject())).toList();
+        for (Doomed gone : remove(server, due)) {
+          removed[requireNonNull(wanted.get(gone.target().subject()))]++;
+        }
         wanted.values().removeIf(index -> removed[index] >= limit);
       }
       cursor = page.next();

@@ -10,6 +10,10 @@ local function changed()
   seal(FENCES_SEAL, redis.call('HINCRBY', FENCES, 'serial', 1))
 end
 
+local function was_replica()
+  return not string.find(redis.call('INFO', 'replication'), 'second_repl_offset:-1', 1, true)
+end
+
 function steps.inspect()
   local node, cluster, pattern = unpack(args)
   local version, stored_pattern, stored_node, stored_cluster =
@@ -36,6 +40,12 @@ function steps.claim()
     lineage = owner
     redis.call('HDEL', FENCES, 'lease_till')
   end
+  -- A purge speaks for this server's files, and not for data that came from elsewhere. Earlier
+  -- releases kept its mark in 'purged', where it reached replicas.
+  redis.call('HDEL', FENCES, 'purged')
+  if not unbroken and (run == run_id() or was_replica()) then
+    redis.call('HDEL', FENCES, 'files_purged')
+  end
   redis.call('HSET', FENCES, 'version', VERSION, 'pattern', pattern, 'node', node,
     'cluster', cluster, 'owner', owner, 'run', run_id(), 'lineage', lineage)
   redis.call('HSETNX', FENCES, 'position', 0)
@@ -59,6 +69,14 @@ end
 
 function steps.save()
   redis.call('HSET', FENCES, unpack(args))
+  changed()
+end
+
+-- The mark goes to this server's own files alone, because a replica's have not been rewritten.
+function steps.purged()
+  redis.set_repl(redis.REPL_AOF)
+  redis.call('HSET', FENCES, 'files_purged', args[1])
+  redis.set_repl(redis.REPL_ALL)
   changed()
 end
 

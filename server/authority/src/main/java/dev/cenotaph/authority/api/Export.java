@@ -148,7 +148,7 @@ final class Export implements Handler {
     json.flush();
     OutputStream out = (OutputStream) json.getOutputTarget();
     try (OutputStream base64 = Base64.getEncoder().wrap(new LeftOpen(out))) {
-      if (!store.download(row.getSubject(), row.getKey(), base64)) {
+      if (!store.download(row, base64)) {
         return false;
       }
     } catch (StatusRuntimeException e) {
