@@ -137,8 +137,8 @@ public final class LiveParticipant implements AutoCloseable {
   }
 
   /**
-   * Takes a moment to report the rows removed so far, and then stops as a crash would: requests
-   * still inside the gate get no answer. An engine call already queued on the engine loop may still
+   * Takes a moment to report the rows removed so far, and then stops. Writes and reads that still
+   * wait in the gate are turned away. An engine call already queued on the engine loop may still
    * run.
    */
   @Override
@@ -152,6 +152,7 @@ public final class LiveParticipant implements AutoCloseable {
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).close();
     }
+    participant.closeGate();
     participant.closeFiles();
     gauges.forEach(metrics::remove);
   }

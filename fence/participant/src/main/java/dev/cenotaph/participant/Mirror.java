@@ -111,9 +111,11 @@ public final class Mirror {
     long first = installed + 1;
     long last = Math.min(fences.position(), installed + FENCES_PER_INSTALL);
     boolean whole = last == fences.position();
-    long endsAt = lease.endsAt();
+    HeldLease.End end = lease.end();
     boolean grant =
-        condition == Condition.SERVING && whole && endsAt - grantedUntil >= WORTH_RENEWING_NANOS;
+        condition == Condition.SERVING
+            && whole
+            && end.nanos() - grantedUntil >= WORTH_RENEWING_NANOS;
     long began = loop.nanos();
     if (last < first && !grant) {
       level(began);
@@ -127,8 +129,8 @@ public final class Mirror {
             engine.install(fences.read(first, last), fences.headAt(last));
           }
           if (grant) {
-            engine.grant(() -> Duration.ofNanos(endsAt - loop.nanos()));
-            grantedUntil = endsAt;
+            engine.grant(() -> end.left(loop));
+            grantedUntil = end.nanos();
           }
         },
         () ->

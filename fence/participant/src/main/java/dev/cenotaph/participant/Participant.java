@@ -220,6 +220,11 @@ public final class Participant {
     return parts.spool.bytes();
   }
 
+  /** Answers what is left in the gate. Call it only once the loops have stopped. */
+  void closeGate() {
+    parts.gate.stop();
+  }
+
   /** Call it only once the loops have stopped. */
   void closeFiles() {
     parts.fences.close();

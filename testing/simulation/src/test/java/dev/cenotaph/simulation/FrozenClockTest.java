@@ -26,7 +26,7 @@ class FrozenClockTest {
   @EnumSource(Lease.Use.class)
   void aFrozenClockMakesALeaseAcceptIt(Lease.Use use) {
     assertThatExceptionOfType(Violation.class)
-        .isThrownBy(() -> lateWrite(1, new Lease(2, use), 0))
+        .isThrownBy(() -> lateWrite(1, new Lease(2, use), 0, true))
         .extracting(Violation::promise)
         .isIn(Promise.NO_WRITE_AFTER_ERASURE, Promise.RESTORED_SERVES_NOTHING);
   }
@@ -35,19 +35,29 @@ class FrozenClockTest {
   @EnumSource(Lease.Use.class)
   void theSlowestClockAllowedDoesNot(Lease.Use use) {
     for (long seed = 1; seed <= SEEDS; seed++) {
-      assertThat(lateWrite(seed, new Lease(2, use), 0.9)).isInstanceOf(Verdict.Declined.class);
+      assertThat(lateWrite(seed, new Lease(2, use), 0.9, true))
+          .isInstanceOf(Verdict.Declined.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Lease.Use.class)
+  void norDoesAFrozenClockIfTheTimeOfDayGoesOn(Lease.Use use) {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      assertThat(lateWrite(seed, new Lease(2, use), 0, false)).isInstanceOf(Verdict.Declined.class);
     }
   }
 
   @Test
   void aFrozenClockNeverMakesABarrierAcceptIt() {
     for (long seed = 1; seed <= SEEDS; seed++) {
-      assertThat(lateWrite(seed, null, 0)).isInstanceOf(Verdict.Declined.class);
+      assertThat(lateWrite(seed, null, 0, true)).isInstanceOf(Verdict.Declined.class);
     }
   }
 
   /** The clock runs at the given rate while the store is cut off. */
-  private static Verdict lateWrite(long seed, Lease lease, double clockRate) {
+  private static Verdict lateWrite(
+      long seed, Lease lease, double clockRate, boolean timeOfDayStops) {
     Simulation run = new Simulation(seed, null, world -> () -> lease);
     World world = run.world();
     run.converge();
@@ -58,6 +68,9 @@ class FrozenClockTest {
       world.network().separate(node.name(), member.name(), cutOff);
     }
     world.after(Duration.ofSeconds(1), () -> node.process().setClockRate(clockRate));
+    if (timeOfDayStops) {
+      world.after(Duration.ofSeconds(1), () -> node.process().stopTimeOfDay());
+    }
     world.after(cutOff, () -> node.process().setClockRate(1));
 
     AtomicReference<Verdict> verdict = new AtomicReference<>();

@@ -41,6 +41,9 @@ public final class AuditShipper {
   /** How long a shipment waits before its events are spooled. This outlasts a leader election. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** An engine's own client waits 3 s for its refusal to be saved. */
+  private static final Duration ADOPTED_PATIENCE = Duration.ofSeconds(1);
+
   private record Event(Refusal refusal, Consumer<Refused> recorded, Runnable lost) {}
 
   private final Loop loop;
@@ -53,6 +56,7 @@ public final class AuditShipper {
   private long sequence;
   private int inFlight;
   private boolean resting;
+  private boolean spoolBehind;
 
   /** {@code source} is an empty batch that names the node, store and boot id. */
   public AuditShipper(
@@ -89,10 +93,28 @@ public final class AuditShipper {
     }
   }
 
-  /** Spools events that the engine recorded itself, under their own boot id. */
+  /**
+   * Spools events that the engine recorded itself, under their own boot id. They count as saved
+   * once the audit log has them too, since a standby cannot ship this spool. If the log is slow,
+   * the spool alone serves until it has caught up.
+   */
   public void adopt(RefusalBatch recorded, CompletableFuture<Boolean> saved) {
     loop.checkOnLoop();
-    spool.save(recorded, loop, () -> saved.complete(true), saved::completeExceptionally);
+    spool.save(recorded, loop, () -> awaitShipped(saved), saved::completeExceptionally);
+  }
+
+  private void awaitShipped(CompletableFuture<Boolean> saved) {
+    if (spoolBehind) {
+      saved.complete(true);
+      return;
+    }
+    spool.onceEmpty(
+        loop,
+        () -> {
+          spoolBehind = false;
+          saved.complete(true);
+        });
+    loop.schedule(ADOPTED_PATIENCE, () -> spoolBehind |= saved.complete(true));
   }
 
   private void rest(Duration length) {

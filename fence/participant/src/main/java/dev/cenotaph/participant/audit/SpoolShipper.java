@@ -78,6 +78,11 @@ public final class SpoolShipper {
     return spool.bytes() == 0 ? CompletableFuture.completedFuture(null) : emptied;
   }
 
+  /** Runs the task on the caller's loop once the spool is next empty. */
+  void onceEmpty(Loop caller, Runnable task) {
+    spooler.home().execute(() -> emptied().thenRun(() -> caller.execute(task)));
+  }
+
   private void shipIfIdle() {
     if (!shipping && spool.bytes() > 0) {
       shipping = true;

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant.barrier;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierRequest;
@@ -27,16 +29,34 @@ public final class HeldLease {
   /** How long the node, or its engine, may be behind before it stops claiming leases. */
   private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * It leaves room for the time of day to be corrected, and is within what the authority allows.
+   */
+  private static final double TIME_OF_DAY_SLACK = 1.1;
+
   private static final int ROUNDS_REMEMBERED = 4096;
+
+  /**
+   * When a lease ends, by both of the node's clocks. The monotonic one stands still while a machine
+   * is suspended, and the time of day can be set back, so the lease ends when either says so.
+   */
+  public record End(long nanos, long epochMillis) {
+    /** Perhaps negative. Any thread may call. */
+    public Duration left(Loop clock) {
+      return Duration.ofNanos(
+          Math.min(nanos - clock.nanos(), MILLISECONDS.toNanos(epochMillis - clock.epochMillis())));
+    }
+  }
 
   private final Loop loop;
   private final @Nullable Lease terms;
   private final long[] sentAt;
+  private final long[] sentAtMs;
   private long lastUnclaimed;
   private long sent;
   private long passed;
   private long waitingSince;
-  private long endsAt;
+  private End end;
   private long earlierLeaseNanos;
   private long earlierLeasesEndAt;
   private @Nullable LongSupplier installed;
@@ -47,7 +67,8 @@ public final class HeldLease {
     this.loop = loop;
     this.terms = terms;
     sentAt = new long[terms == null ? 1 : ROUNDS_REMEMBERED];
-    endsAt = loop.nanos();
+    sentAtMs = new long[sentAt.length];
+    end = new End(loop.nanos(), loop.epochMillis());
   }
 
   /** The lease's length, or 0 if the store has no lease. */
@@ -82,9 +103,8 @@ public final class HeldLease {
     this.lineage = lineage;
   }
 
-  /** When the lease ends, on the loop's clock. */
-  public long endsAt() {
-    return endsAt;
+  public End end() {
+    return end;
   }
 
   /**
@@ -104,6 +124,7 @@ public final class HeldLease {
     }
     sent = request.getRound();
     sentAt[slot(sent)] = loop.nanos();
+    sentAtMs[slot(sent)] = loop.epochMillis();
     boolean claims = usable();
     if (!claims) {
       lastUnclaimed = sent;
@@ -132,7 +153,10 @@ public final class HeldLease {
     if (round <= lastUnclaimed) {
       return usable();
     }
-    endsAt = sentAt[slot(round)] + terms.length().toNanos();
+    end =
+        new End(
+            sentAt[slot(round)] + terms.length().toNanos(),
+            sentAtMs[slot(round)] + (long) (lengthMs() * TIME_OF_DAY_SLACK));
     return false;
   }
 
@@ -145,7 +169,7 @@ public final class HeldLease {
 
   /** Whether requests that have already arrived may be judged now, with no barrier. */
   public boolean covers() {
-    if (terms == null || installed != null || loop.nanos() - endsAt >= 0) {
+    if (terms == null || installed != null || end.left(loop).toNanos() <= 0) {
       return false;
     }
     return terms.use() == Lease.Use.ALWAYS

@@ -37,6 +37,10 @@ public final class Admission {
   private final SweepCounts counts;
   private final Counter admittedWrites;
   private final Counter refusedWrites;
+
+  /** How to turn away each refused write whose event is not yet durable. */
+  private final Map<CompletableFuture<Void>, Runnable> unrecorded = new LinkedHashMap<>();
+
   private CompletableFuture<?> lastReplayHandedOn = CompletableFuture.completedFuture(null);
 
   public Admission(
@@ -64,6 +68,11 @@ public final class Admission {
   /** Sends off the audit events of the requests just handled. */
   void flush() {
     audit.flush();
+  }
+
+  /** Turns away the refused writes that wait for their events. Only once the loop has stopped. */
+  void dropUnrecorded() {
+    List.copyOf(unrecorded.values()).forEach(Runnable::run);
   }
 
   /** Judges a batch. The result completes when every write in it has settled. */
@@ -164,17 +173,22 @@ public final class Admission {
   private <W extends Claim> CompletableFuture<?> refuse(
       Writes<W> batch, W write, Refusal.Builder refusal) {
     CompletableFuture<Void> answered = new CompletableFuture<>();
+    Runnable lost =
+        () -> {
+          unrecorded.remove(answered);
+          batch.turnAway(List.of(write), "The node cannot record a refusal");
+          answered.complete(null);
+        };
+    unrecorded.put(answered, lost);
     audit.add(
         refusal,
         refused -> {
+          unrecorded.remove(answered);
           refusedWrites.increment();
           batch.refuse(write, refused);
           answered.complete(null);
         },
-        () -> {
-          batch.turnAway(List.of(write), "The node cannot record a refusal");
-          answered.complete(null);
-        });
+        lost);
     return answered;
   }
 

@@ -34,6 +34,8 @@ public final class FencedGate implements Gate {
 
   private static final long READ_BYTES = 16 << 10;
 
+  private static final String STOPPED = "The node is stopping or opening its store again";
+
   /** What the gate needs of the node around it. */
   public interface Node {
     /** Any thread may ask. */
@@ -56,6 +58,9 @@ public final class FencedGate implements Gate {
 
     /** The deadline has run out. */
     abstract void expire();
+
+    /** The gate has closed, so it will never be judged. */
+    abstract void drop();
   }
 
   private record Replay(long round, long fencePosition, Runnable pass) {}
@@ -75,6 +80,7 @@ public final class FencedGate implements Gate {
 
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
+  private volatile boolean stopped;
 
   public FencedGate(
       Loop loop, Settings settings, Admission admission, BarrierPacer pacer, Node node) {
@@ -97,7 +103,12 @@ public final class FencedGate implements Gate {
     } else if (!reserve(bytes)) {
       batch.turnAway(batch.writes(), "The node has too many requests waiting");
     } else {
-      arrive(true, bytes, () -> admission.write(batch), () -> admission.refuseUnverified(batch));
+      arrive(
+          true,
+          bytes,
+          () -> admission.write(batch),
+          () -> admission.refuseUnverified(batch),
+          () -> batch.turnAway(batch.writes(), STOPPED));
     }
   }
 
@@ -116,7 +127,8 @@ public final class FencedGate implements Gate {
         false,
         READ_BYTES,
         () -> forward(admission.read(work), result),
-        () -> forward(closed(Kind.UNVERIFIED, "The node could not verify its fences"), result));
+        () -> forward(closed(Kind.UNVERIFIED, "The node could not verify its fences"), result),
+        () -> forward(closed(Kind.UNVERIFIED, STOPPED), result));
     return result;
   }
 
@@ -188,6 +200,23 @@ public final class FencedGate implements Gate {
     admission.flush();
   }
 
+  /**
+   * Turns away every write and read that has no answer, and all that come later. Call it only once
+   * the loop has stopped.
+   */
+  public void stop() {
+    stopped = true;
+    dropAll(waiting);
+    dropAll(arrivals);
+    admission.dropUnrecorded();
+  }
+
+  private static void dropAll(Queue<Request> requests) {
+    for (Request request; (request = requests.poll()) != null; ) {
+      request.drop();
+    }
+  }
+
   /** Returns how many of the arrivals were batches of writes. */
   private int collect() {
     loop.checkOnLoop();
@@ -217,7 +246,8 @@ public final class FencedGate implements Gate {
       boolean write,
       long bytes,
       Supplier<CompletableFuture<?>> pass,
-      Supplier<CompletableFuture<?>> expire) {
+      Supplier<CompletableFuture<?>> expire,
+      Runnable drop) {
     Request request =
         new Request() {
           @Override
@@ -230,6 +260,12 @@ public final class FencedGate implements Gate {
             settle(expire.get());
           }
 
+          @Override
+          void drop() {
+            heldBytes.addAndGet(-bytes);
+            drop.run();
+          }
+
           private void settle(CompletableFuture<?> settled) {
             settled.whenComplete((ignored, error) -> heldBytes.addAndGet(-bytes));
           }
@@ -237,6 +273,10 @@ public final class FencedGate implements Gate {
     request.arrivedAt = loop.nanos();
     request.write = write;
     arrivals.add(request);
+    if (stopped) {
+      dropAll(arrivals);
+      return;
+    }
     AtomicBoolean asked = write ? writeAsked : readAsked;
     // A read shares any round that a write has already asked for.
     if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {

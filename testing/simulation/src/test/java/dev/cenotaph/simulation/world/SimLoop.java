@@ -94,7 +94,7 @@ public final class SimLoop implements Loop {
 
   @Override
   public long epochMillis() {
-    return 1 + world.now() / 1_000_000;
+    return process.epochMillis();
   }
 
   @Override

@@ -14,6 +14,7 @@ public final class SimProcess {
   private double clockRate = 1;
   private long clockSetAt;
   private long clockThen;
+  private long timeOfDayStopsAt = Long.MAX_VALUE;
 
   public SimProcess(World world, String host) {
     this.world = world;
@@ -61,6 +62,15 @@ public final class SimProcess {
     clockThen = nanos();
     clockSetAt = world.now();
     clockRate = rate;
+  }
+
+  /** From now on the time of day stands still, and nothing corrects it. */
+  public void stopTimeOfDay() {
+    timeOfDayStopsAt = world.now();
+  }
+
+  long epochMillis() {
+    return 1 + Math.min(world.now(), timeOfDayStopsAt) / 1_000_000;
   }
 
   long nanos() {
