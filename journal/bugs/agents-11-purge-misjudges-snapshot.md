@@ -1,0 +1,31 @@
+# A purge misjudged whether Redis has a snapshot
+
+## Found by
+
+An independent tester of the Redis connector, agents and leases.
+
+## How it showed
+
+After `CONFIG RESETSTAT` a purge left the erased value in `dump.rdb`, and was certified. On a promoted replica that had never had a file, it wrote one.
+
+## Cause
+
+It went by the count of saves, which can be reset, and the count of loaded keys, which includes a load from a socket.
+
+## Fix
+
+It also goes by the time of the last save. A former replica that may load without a file looks the same whether it has one or not, and either
+guess breaks a promise. The purge then fails, and asks for the new setting `snapshot`.
+
+## Test
+
+`PurgeTest.aSnapshotIsRewrittenThoughTheServersCountersWereReset` and `aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne`.
+
+## Cost
+
+Such a server is not purged until `snapshot` is set. The time has whole seconds, so a server whose only save came in its first two seconds, and whose
+counters were then reset, also needs the setting.
+
+## What failed
+
+I compared `INFO everything` on a promoted replica and its primary, and found nothing that says where a load came from. `rdb_last_bgsave_time_sec` is also set by a sync without a file.

@@ -1,0 +1,29 @@
+# Refusals that waited in Redis, or in a dead agent's spool
+
+## Found by
+
+They were limits in the manual.
+
+## How it showed
+
+By reading, and in a test of the participant. An agent called a refusal saved as soon as it was in its own spool, which its standby cannot ship.
+
+## Cause
+
+The spool was shipped afterwards, so an agent that died for good just then took the event with it.
+
+## Fix
+
+An agent calls a store's refusals saved once the audit log has them. Only if that takes over a second does the spool alone serve, until it is empty again.
+
+The rest cannot be fixed. A write that Redis turns down while no agent runs reaches only Redis and the app, and neither has a disk that Cenotaph
+may trust. So the library does not call it refused. It answers `Unreachable`, the app retries, and the retry is judged and audited. `Unknown` is the
+same with the answer lost. Likewise, with the authority away, an event can be nowhere but on the agent's disk.
+
+## Test
+
+`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`.
+
+## Cost
+
+A refusal in PostgreSQL or Redis takes one commit of the audit log longer, and the first in an outage a second longer. Not measured.
