@@ -1117,7 +1117,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Shard"}
         - {name: q, in: query, schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer}}
+        - {name: limit, in: query, description: "The matches in all pages together", schema: {type: integer}}
+        - {name: cursor, in: query, description: "The last page's next, if the matches' values did not fit in it", schema: {type: string}}
       responses:
         "200":
           description: Done

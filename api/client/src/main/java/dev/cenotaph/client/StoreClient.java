@@ -28,7 +28,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -200,10 +202,22 @@ public final class StoreClient {
     SearchRequest.Builder request = SearchRequest.newBuilder().setQuery(query).setLimit(limit);
     return Futures.all(
             IntStream.range(0, shards()).boxed().toList(),
-            shard ->
-                call(
-                    shards.get(shard), RowsGrpc.getSearchMethod(), request.setShard(shard).build()))
-        .thenApply(pages -> interleave(pages, limit));
+            shard -> searchOn(request.setShard(shard).build(), new LinkedHashMap<>()))
+        .thenApply(matches -> interleave(matches, limit));
+  }
+
+  /** Writes between two pages may move a match from one to the other, so each is kept once. */
+  private CompletableFuture<List<Row>> searchOn(
+      SearchRequest request, Map<List<String>, Row> found) {
+    return call(shards.get(request.getShard()), RowsGrpc.getSearchMethod(), request)
+        .thenCompose(
+            page -> {
+              page.getRowsList()
+                  .forEach(row -> found.put(List.of(row.getSubject(), row.getKey()), row));
+              return page.getNext().isEmpty()
+                  ? CompletableFuture.completedFuture(List.copyOf(found.values()))
+                  : searchOn(request.toBuilder().setCursor(page.getNext()).build(), found);
+            });
   }
 
   /** How many rows of any generation the store really holds, hidden ones included. */
@@ -371,15 +385,12 @@ public final class StoreClient {
     return pieces.stream().findFirst().map(first -> first.toBuilder().setValue(value).build());
   }
 
-  private static List<Row> interleave(List<RowPage> pages, int limit) {
-    int longest = pages.stream().mapToInt(RowPage::getRowsCount).max().orElse(0);
+  private static List<Row> interleave(List<List<Row>> pages, int limit) {
+    int longest = pages.stream().mapToInt(List::size).max().orElse(0);
     return IntStream.range(0, longest)
         .boxed()
         .flatMap(
-            rank ->
-                pages.stream()
-                    .filter(page -> rank < page.getRowsCount())
-                    .map(page -> page.getRows(rank)))
+            rank -> pages.stream().filter(page -> rank < page.size()).map(page -> page.get(rank)))
         .limit(limit)
         .toList();
   }

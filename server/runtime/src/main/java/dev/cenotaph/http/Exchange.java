@@ -61,18 +61,19 @@ public final class Exchange {
   }
 
   /**
-   * For a handler that may hold about this many bytes while it makes a long answer. It starts once
-   * there is room, and never takes the threads that small calls need.
+   * For a handler that may hold about this many bytes while it makes an answer. It starts once
+   * there is room, and a long one never takes the threads that small calls need.
    */
   public static io.javalin.http.Handler costing(long bytes, io.javalin.http.Handler handler) {
+    Size size = Size.ofBytes(bytes);
     return context -> {
       Exchange exchange = of(context);
       context.future(
           () ->
               exchange
                   .memory
-                  .await(bytes, Size.LARGE)
-                  .thenCompose(held -> exchange.awaitSender())
+                  .await(bytes, size)
+                  .thenCompose(held -> exchange.sender.await(1, size))
                   .whenCompleteAsync(
                       (held, failure) -> {
                         if (failure == null) {

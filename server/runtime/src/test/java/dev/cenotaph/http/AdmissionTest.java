@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
+import io.javalin.http.Handler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -79,6 +80,17 @@ class AdmissionTest {
     }
     waiting.acquire(100);
     assertServes();
+  }
+
+  @Test
+  void aShortPageDoesNotWaitBehindItsTokensLongAnswers() throws Exception {
+    start();
+    int longAnswers = Admission.SENDER_THREADS * 6 / 16;
+    for (int i = 0; i < longAnswers; i++) {
+      send(head("GET /slow-page", "app", 0));
+    }
+    waiting.acquire(longAnswers);
+    assertThat(call("GET /page", "")).startsWith("HTTP/1.1 200");
   }
 
   @Test
@@ -168,14 +180,18 @@ class AdmissionTest {
     routes.post("/ids", call -> Bodies.read(call, Ids.class), Role.WRITER);
     routes.get("/short", call -> call.result(new byte[30_000]), Role.WRITER);
     byte[] page = new byte[8 << 20];
-    routes.get("/long", Exchange.costing(1, call -> call.result(page)), Role.WRITER);
     routes.get(
-        "/block",
+        "/long",
+        Exchange.costing(Capacity.SMALL_BYTES + 1, call -> call.result(page)),
+        Role.WRITER);
+    Handler block =
         call -> {
           waiting.release();
           released.join();
-        },
-        Role.WRITER);
+        };
+    routes.get("/block", block, Role.WRITER);
+    routes.get("/slow-page", Exchange.costing(Capacity.SMALL_BYTES + 1, block), Role.WRITER);
+    routes.get("/page", Exchange.costing(1, call -> call.result("[]")), Role.WRITER);
     routes.get(
         "/later",
         call -> {

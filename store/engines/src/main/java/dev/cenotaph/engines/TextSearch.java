@@ -2,10 +2,14 @@ package dev.cenotaph.engines;
 
 import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
-import java.util.List;
 
 /** An engine whose values, read as UTF-8, can be searched. */
 public interface TextSearch extends RowEngine {
-  /** The best matches. A malformed query is an {@link IllegalArgumentException}. */
-  List<StoredRow> search(String query, int limit, ReadFilter filter) throws IOException;
+  /**
+   * A page of the best {@code limit} matches. A malformed query is an {@link
+   * IllegalArgumentException}.
+   *
+   * @param cursor empty, or the last page's if their values did not fit in it
+   */
+  Page search(String query, String cursor, int limit, ReadFilter filter) throws IOException;
 }

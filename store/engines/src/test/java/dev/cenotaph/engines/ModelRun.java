@@ -171,7 +171,7 @@ final class ModelRun {
       assertThat(store.verifier().count(targets(subject))).containsExactly(0);
     }
     if (rows() instanceof TextSearch text) {
-      assertThat(text.search("word", 1000, filter))
+      assertThat(text.search("word", "", 1000, filter).rows())
           .map(Rows::asPut)
           .containsExactlyInAnyOrderElementsOf(
               expected.stream().filter(row -> row.value().size() > 0).toList());

@@ -138,6 +138,11 @@ public final class ResourcePool {
       this.owner = owner;
     }
 
+    /** A claim that holds nothing yet, with this one's pool, connection and owner. */
+    public Claim another() {
+      return claimLike(this);
+    }
+
     /** Holds this amount in place of the last, if there is room now. */
     public boolean tryHold(long amount, Size size) {
       synchronized (ResourcePool.this) {

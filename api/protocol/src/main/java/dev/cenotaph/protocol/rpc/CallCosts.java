@@ -1,5 +1,7 @@
 package dev.cenotaph.protocol.rpc;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.capacity.ClientConnection;
@@ -34,10 +36,13 @@ public final class CallCosts implements ServerInterceptor {
   static final int CALL_BYTES = 2 << 10;
 
   /** Up to this size, the queue in which a request waits has allowed for it. */
-  private static final int UNCHARGED_REQUEST_BYTES = 8 << 10;
+  private static final int UNCHARGED_REQUEST_BYTES = 1 << 10;
 
   /** A parsed request takes about this many times its length. */
   private static final int PARSED_FACTOR = 4;
+
+  /** And this much more for each entry of a list, however short. */
+  private static final int ENTRY_BYTES = 64;
 
   /** What gRPC takes of a stream's replies before it stops being ready. */
   private static final int STREAM_BUFFER_BYTES = 32 << 10;
@@ -83,6 +88,21 @@ public final class CallCosts implements ServerInterceptor {
     }
   }
 
+  /**
+   * A second claim of the call's, for replies that it has yet to hand to gRPC. The caller closes
+   * it.
+   */
+  public static Claim claimForUnsent() {
+    return claim().another();
+  }
+
+  private static long entries(Message request) {
+    return request.getDescriptorForType().getFields().stream()
+        .filter(FieldDescriptor::isRepeated)
+        .mapToLong(request::getRepeatedFieldCount)
+        .sum();
+  }
+
   private final class Charged<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private final Claim answer;
     private @Nullable Claim request;
@@ -96,7 +116,7 @@ public final class CallCosts implements ServerInterceptor {
     /** Most calls never need this claim. */
     boolean tryHoldRequest(long bytes, Size size) {
       if (request == null) {
-        request = memory.claimLike(answer);
+        request = answer.another();
       }
       return request.tryHold(bytes, size);
     }
@@ -163,7 +183,9 @@ public final class CallCosts implements ServerInterceptor {
           GrpcBuffers.parsed();
           long bytes = hasOneRequest() ? ((MessageLite) message).getSerializedSize() : 0;
           if (bytes <= UNCHARGED_REQUEST_BYTES
-              || tryHoldRequest(PARSED_FACTOR * bytes, Size.ofBytes(bytes))) {
+              || tryHoldRequest(
+                  PARSED_FACTOR * bytes + ENTRY_BYTES * entries((Message) message),
+                  Size.ofBytes(bytes))) {
             super.onMessage(message);
           } else if (!refused) {
             refused = true;

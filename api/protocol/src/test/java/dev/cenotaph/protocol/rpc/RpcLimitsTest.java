@@ -118,6 +118,14 @@ class RpcLimitsTest {
     searches.acquire();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aShortRequestIsChargedForItsEntries(Port port) throws Exception {
+    long held =
+        rows(port).countEach(subjects(1000).toBuilder().setShard(1).build()).get().getRows(0);
+    assertThat(held).isGreaterThan(50_000);
+  }
+
   @Test
   void unfinishedFramesAreBounded() throws Exception {
     for (int i = 0; i < 12; i++) {
@@ -257,9 +265,11 @@ class RpcLimitsTest {
   }
 
   private final class Rows extends RowsGrpc.RowsImplBase {
+    /** Gives the number of subjects, or for a named shard the memory that is charged. */
     @Override
     public void countEach(CountEachRequest request, StreamObserver<CountEachReply> client) {
-      client.onNext(CountEachReply.newBuilder().addRows(request.getSubjectsCount()).build());
+      long rows = request.hasShard() ? capacity.memory().held() : request.getSubjectsCount();
+      client.onNext(CountEachReply.newBuilder().addRows(rows).build());
       client.onCompleted();
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -23,14 +24,23 @@ import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
 /** Lets one query search a buffer, by inverting just the words that the query names. */
 final class BufferSearch {
+  /** What a query may take for one buffer. Eight run at once, each on two. */
+  static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 256;
+
+  // Roughly what a wanted word takes, and each of its occurrences.
+  private static final int WORD_BYTES = 400;
+  private static final int TOKEN_BYTES = 20;
+
   private final Buffer buffer;
   private final Buffer.View view;
   private final SortedMap<BytesRef, Integer> numbers = new TreeMap<>();
   private final FixedBitSet wanted;
+  private long bytesLeft;
 
   /** Nothing may be added to the buffer during this call. */
-  BufferSearch(Buffer buffer, Query query) {
+  BufferSearch(Buffer buffer, Query query, long maxBytes) {
     this.buffer = buffer;
+    bytesLeft = maxBytes;
     view = buffer.view();
     BytesRefHash words = buffer.text.terms;
     wanted = new FixedBitSet(words.size());
@@ -68,13 +78,18 @@ final class BufferSearch {
     return buffer;
   }
 
-  /** Takes a pass over every token, while the buffer may grow. */
-  BufferReader.Contents invert() {
+  /**
+   * Takes a pass over every token, while the buffer may grow. Empty if it takes too much memory.
+   */
+  Optional<BufferReader.Contents> invert() {
+    int[] found = numbers.isEmpty() ? new int[0] : wantedTokens();
+    if (bytesLeft < 0) {
+      return Optional.empty();
+    }
     List<BytesRef> terms = new ArrayList<>(numbers.keySet());
     Map<Integer, Integer> ranks = new HashMap<>();
     numbers.values().forEach(number -> ranks.put(number, ranks.size()));
     Tokens tokens = view.text();
-    int[] found = terms.isEmpty() ? new int[0] : wantedTokens();
     InvertedField text =
         new InvertedField(
             new SortedTerms(terms.size(), (rank, spare) -> terms.get(rank)),
@@ -90,12 +105,13 @@ final class BufferSearch {
                     requireNonNull(ranks.get(tokens.term(token))), doc, token - tokens.first(doc));
               }
             });
-    return new BufferReader.Contents(
-        tokens, view.rows(), view.live(), Map.of(Documents.TEXT, text));
+    return Optional.of(
+        new BufferReader.Contents(tokens, view.rows(), view.live(), Map.of(Documents.TEXT, text)));
   }
 
   private void want(BytesRef word, int number) {
-    if (number >= 0) {
+    if (number >= 0 && bytesLeft >= 0) {
+      bytesLeft -= WORD_BYTES;
       numbers.put(word, number);
       wanted.set(number);
     }
@@ -104,9 +120,10 @@ final class BufferSearch {
   private int[] wantedTokens() {
     Tokens tokens = view.text();
     IntStream.Builder found = IntStream.builder();
-    for (int token = 0, count = tokens.count(); token < count; token++) {
+    for (int token = 0, count = tokens.count(); token < count && bytesLeft >= 0; token++) {
       if (wanted.get(tokens.term(token))) {
         found.add(token);
+        bytesLeft -= TOKEN_BYTES;
       }
     }
     return found.build().toArray();

@@ -1,5 +1,8 @@
 package dev.cenotaph.engines.search;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
@@ -103,16 +106,18 @@ public final class SearchEngine implements TextSearch {
 
   /** Leaves out a row that is overwritten while the query runs, since it may no longer match. */
   @Override
-  public List<StoredRow> search(String query, int limit, ReadFilter filter) throws IOException {
+  public Page search(String query, String cursor, int limit, ReadFilter filter) throws IOException {
+    Integer rank = Ints.tryParse(cursor.isEmpty() ? "0" : cursor);
+    checkArgument(rank != null && rank >= 0, "The cursor is not one that a search gave");
+    List<Documents.Source> hits = index.search(query, limit, filter);
     PageBuilder page = new PageBuilder(limit);
-    for (Documents.Source hit : index.search(query, limit, filter)) {
-      if (!page.isFull()) {
-        rows.get(hit.subject(), hit.key(), filter)
-            .filter(row -> row.offset() == hit.offset())
-            .ifPresent(page::add);
-      }
+    for (; rank < hits.size() && !page.isFull(); rank++) {
+      Documents.Source hit = hits.get(rank);
+      rows.get(hit.subject(), hit.key(), filter)
+          .filter(row -> row.offset() == hit.offset())
+          .ifPresent(page::add);
     }
-    return page.rows();
+    return new Page(page.rows(), rank < hits.size() ? rank.toString() : "");
   }
 
   @Override

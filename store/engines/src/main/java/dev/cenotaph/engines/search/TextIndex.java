@@ -1,5 +1,7 @@
 package dev.cenotaph.engines.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cenotaph.core.Io;
@@ -17,10 +19,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
@@ -32,6 +36,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The words of every row. A document moves from the open buffer to the sealed one, which a thread
@@ -50,6 +55,7 @@ final class TextIndex implements Closeable {
   private final SegmentBuilder builder = new SegmentBuilder();
   private final Scratch scratch = new Scratch();
   private final LuceneIndex index;
+  private final long queryBytes;
   private final ThreadLoop thread = new ThreadLoop("search-indexer");
 
   /**
@@ -70,6 +76,11 @@ final class TextIndex implements Closeable {
   private final List<Selection> late = new ArrayList<>();
 
   TextIndex(Path folder) throws IOException {
+    this(folder, BufferSearch.MAX_BYTES);
+  }
+
+  TextIndex(Path folder, long queryBytes) throws IOException {
+    this.queryBytes = queryBytes;
     index = new LuceneIndex(folder);
   }
 
@@ -116,24 +127,38 @@ final class TextIndex implements Closeable {
     Query query = Queries.parse(text, analyzer);
     queries.incrementAndGet();
     try {
-      return search(query, limit, filter);
+      List<Documents.Source> best = search(query, limit, filter, () -> searchBuffers(query));
+      if (best != null) {
+        return best;
+      }
+      // What the buffers take in from now on was written after the query began.
+      catchUp();
+      return requireNonNull(search(query, limit, filter, List::of));
     } finally {
       queries.decrementAndGet();
     }
   }
 
-  private List<Documents.Source> search(Query query, int limit, ReadFilter filter)
+  /** Null if the query names too much of a buffer. */
+  private @Nullable List<Documents.Source> search(
+      Query query, int limit, ReadFilter filter, Supplier<List<BufferSearch>> buffers)
       throws IOException {
     List<BufferSearch> buffered;
     DirectoryReader indexed;
     // The index's lock keeps the sealed buffer from entering it between the two steps.
     synchronized (index) {
-      buffered = searchBuffers(query);
+      buffered = buffers.get();
       indexed = index.acquire();
     }
     try {
       List<IndexReader> parts = new ArrayList<>(List.of(indexed));
-      buffered.forEach(buffer -> parts.add(builder.reader(buffer.invert())));
+      for (BufferSearch buffer : buffered) {
+        Optional<BufferReader.Contents> inverted = buffer.invert();
+        if (inverted.isEmpty()) {
+          return null;
+        }
+        parts.add(builder.reader(inverted.get()));
+      }
       try (IndexReader all = new MultiReader(parts.toArray(IndexReader[]::new), false)) {
         return Queries.best(
             all,
@@ -189,7 +214,7 @@ final class TextIndex implements Closeable {
     }
     return Stream.of(open, sealed)
         .filter(buffer -> buffer.size() > 0)
-        .map(buffer -> new BufferSearch(buffer, query))
+        .map(buffer -> new BufferSearch(buffer, query, queryBytes))
         .toList();
   }
 

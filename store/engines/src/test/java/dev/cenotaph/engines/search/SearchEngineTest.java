@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.common.base.Splitter;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
@@ -16,6 +17,7 @@ import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -65,7 +67,7 @@ class SearchEngineTest extends RowEngineContract {
               put(2, "bo", 1, "b", "Invoice paid in March"),
               put(3, "cy", 1, "c", "Statement from Zürich")));
 
-      assertThat(engine.search(query, 10, SHOW_ALL))
+      assertThat(engine.search(query, "", 10, SHOW_ALL).rows())
           .map(StoredRow::key)
           .containsExactlyInAnyOrderElementsOf(Splitter.on(' ').omitEmptyStrings().split(keys));
     }
@@ -75,10 +77,12 @@ class SearchEngineTest extends RowEngineContract {
   void queryWithNoWordOrTooLongIsRefused() throws IOException {
     try (TextSearch engine = new SearchEngine(root)) {
       for (String query : List.of("", " ", "()", "!?", "a ".repeat(200))) {
-        assertThatIllegalArgumentException().isThrownBy(() -> engine.search(query, 10, SHOW_ALL));
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> engine.search(query, "", 10, SHOW_ALL).rows());
       }
-      assertThat(engine.search("(".repeat(127) + "a" + ")".repeat(127), 10, SHOW_ALL)).isEmpty();
-      assertThat(engine.search("-a|b ".repeat(51), 10, SHOW_ALL)).isEmpty();
+      assertThat(engine.search("(".repeat(127) + "a" + ")".repeat(127), "", 10, SHOW_ALL).rows())
+          .isEmpty();
+      assertThat(engine.search("-a|b ".repeat(51), "", 10, SHOW_ALL).rows()).isEmpty();
     }
   }
 
@@ -91,8 +95,10 @@ class SearchEngineTest extends RowEngineContract {
               put(2, "bo", 1, "b", "tax is mentioned once in a longer text"),
               put(3, "cy", 1, "c", "tax tax again")));
 
-      assertThat(engine.search("tax", 1, SHOW_ALL)).map(StoredRow::key).containsExactly("a");
-      assertThat(engine.search("tax", 1, subject -> subject.equals("ann") ? 1 : 0))
+      assertThat(engine.search("tax", "", 1, SHOW_ALL).rows())
+          .map(StoredRow::key)
+          .containsExactly("a");
+      assertThat(engine.search("tax", "", 1, subject -> subject.equals("ann") ? 1 : 0).rows())
           .map(StoredRow::key)
           .containsExactly("c");
     }
@@ -112,9 +118,9 @@ class SearchEngineTest extends RowEngineContract {
         }
       }
       List<String> all =
-          engine.search(query, 1000, withoutAnn).stream().map(StoredRow::key).toList();
+          engine.search(query, "", 1000, withoutAnn).rows().stream().map(StoredRow::key).toList();
       assertThat(all).hasSize(600);
-      assertThat(engine.search(query, 25, withoutAnn))
+      assertThat(engine.search(query, "", 25, withoutAnn).rows())
           .map(StoredRow::key)
           .isEqualTo(all.subList(0, 25));
     }
@@ -125,8 +131,8 @@ class SearchEngineTest extends RowEngineContract {
     try (TextSearch engine = new SearchEngine(root)) {
       engine.apply(List.of(put(1, "ann", 1, "a", "draft"), put(2, "ann", 1, "a", "final")));
 
-      assertThat(engine.search("draft", 10, SHOW_ALL)).isEmpty();
-      assertThat(engine.search("final", 10, SHOW_ALL)).hasSize(1);
+      assertThat(engine.search("draft", "", 10, SHOW_ALL).rows()).isEmpty();
+      assertThat(engine.search("final", "", 10, SHOW_ALL).rows()).hasSize(1);
     }
   }
 
@@ -144,6 +150,24 @@ class SearchEngineTest extends RowEngineContract {
       assertThat(engine.verifier().count(everyRowOf("ann"))).containsExactly(1);
       engine.sweep(everyRowOf("ann"), 10);
       assertThat(engine.verifier().count(everyRowOf("ann"))).containsExactly(0);
+    }
+  }
+
+  @Test
+  void matchesThatDoNotFitInAPageFollowItsCursor(@TempDir Path folder) throws IOException {
+    try (SearchEngine engine = new SearchEngine(folder)) {
+      for (int n = 1; n <= 12; n++) {
+        engine.apply(List.of(put(n, "ann", 1, "k" + n, "contract" + " ".repeat(1_000_000))));
+      }
+      List<String> keys = new ArrayList<>();
+      String cursor = "";
+      do {
+        Page page = engine.search("contract", cursor, 11, SHOW_ALL);
+        page.rows().forEach(row -> keys.add(row.key()));
+        cursor = page.next();
+      } while (!cursor.isEmpty());
+
+      assertThat(keys).hasSize(11).doesNotHaveDuplicates();
     }
   }
 }

@@ -6,8 +6,10 @@ import static dev.cenotaph.engines.Rows.put;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.cenotaph.engines.Change;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +123,20 @@ class TextIndexTest {
       }
       assertThat(index.search("gone", 2 * subjects, SHOW_ALL)).hasSize(10);
       assertThat(index.search("again", 2 * subjects, SHOW_ALL)).hasSize(subjects);
+    }
+  }
+
+  @Test
+  void aQueryThatNamesTooMuchOfTheBufferHasItIndexedInstead() throws IOException {
+    try (TextIndex index = new TextIndex(folder, 10_000)) {
+      index.apply(List.of(put(1, "ann", 1, "k", "rare" + " 0".repeat(500_000))));
+      Documents.Source row = new Documents.Source("ann", "k", 1, 1);
+      assertThat(index.search("rare", 10, SHOW_ALL)).containsExactly(row);
+
+      var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+      long before = thread.getCurrentThreadAllocatedBytes();
+      assertThat(index.search("0", 10, SHOW_ALL)).containsExactly(row);
+      assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(5_000_000);
     }
   }
 }

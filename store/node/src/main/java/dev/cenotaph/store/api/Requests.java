@@ -55,13 +55,13 @@ record Requests(Router router, MeterRegistry meters) {
     return new Read<>(router.byShard(shard), (engine, filter) -> engine.scan(cursor, rows, filter));
   }
 
-  Read<Page> search(@Nullable Long shard, String query, long limit) {
+  Read<Page> search(@Nullable Long shard, String query, String cursor, long limit) {
     requireKind(StoreKind.SEARCH, "a search store");
     checkArgument(!query.isBlank(), "The query is empty");
     int rows = rows(limit, DEFAULT_MATCHES);
     return new Read<>(
         router.byShard(shard),
-        (engine, filter) -> new Page(((TextSearch) engine).search(query, rows, filter), ""));
+        (engine, filter) -> ((TextSearch) engine).search(query, cursor, rows, filter));
   }
 
   Read<Page> deadLetters(@Nullable Long shard, String cursor, long limit) {

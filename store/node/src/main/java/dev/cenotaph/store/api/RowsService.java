@@ -96,6 +96,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             requests.search(
                 shard(request.hasShard(), request.getShard()),
                 request.getQuery(),
+                request.getCursor(),
                 toUnsignedLong(request.getLimit())));
   }
 

@@ -64,7 +64,9 @@ final class StoreRoutes {
         WRITER);
     routes.get(
         "/v1/search",
-        page(call -> requests.search(shard(call), query(call, "q"), limit(call))),
+        page(
+            call ->
+                requests.search(shard(call), query(call, "q"), query(call, "cursor"), limit(call))),
         WRITER);
     routes.get(
         "/v1/jobs/dead",

@@ -2,6 +2,9 @@ package dev.cenotaph.store.api;
 
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Settings;
+import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
+import dev.cenotaph.protocol.capacity.ResourcePool.Size;
+import dev.cenotaph.protocol.rpc.CallCosts;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
@@ -28,13 +31,20 @@ import org.jspecify.annotations.Nullable;
  * gathered as one reply, so a group commit costs about one message a stream.
  *
  * <p>The gate bounds the writes in flight, and this class the replies that wait for a slow reader:
- * with more than one message's worth waiting, it takes no further batch.
+ * with more than one message's worth waiting, it takes no further batch. They are charged to the
+ * caller, and a stream that may add many ends if there is no room for them.
  */
 final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   static final int MAX_BATCH_WRITES = 65_536;
 
   /** Rejections and numbers of accepted runs; at most about 1 MiB. */
   private static final int REPLY_ENTRIES = 4096;
+
+  /** Roughly what a rejection occupies until it is sent. */
+  private static final int ENTRY_BYTES = 256;
+
+  /** The replies to a batch of up to this size are not charged while the caller keeps up. */
+  private static final int UNCHARGED_ENTRIES = 256;
 
   /** With this many streams, messages cost the node more than the writes inside them. */
   private static final int CROWD_STREAMS = 24;
@@ -53,11 +63,13 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor sender;
   private final AtomicInteger openStreams;
+  private final Claim memory = CallCosts.claimForUnsent();
 
   // Guarded by this.
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
   private long unanswered;
   private long unansweredBytes;
+  private long chargedUnits;
   private boolean namesSender;
   private boolean sending;
   private boolean paused;
@@ -78,12 +90,8 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     this.sender = sender;
     client.disableAutoRequest();
     client.setOnReadyHandler(this::wakeSender);
-    client.setOnCloseHandler(openStreams::decrementAndGet);
-    client.setOnCancelHandler(
-        () -> {
-          openStreams.decrementAndGet();
-          end();
-        });
+    client.setOnCloseHandler(this::closed);
+    client.setOnCancelHandler(this::closed);
     client.request(1);
   }
 
@@ -95,6 +103,11 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     if (batch.getWritesCount() > MAX_BATCH_WRITES) {
       // The stream ends once the earlier batches are answered.
       finish(Failure.INVALID.status("A batch may have at most " + MAX_BATCH_WRITES + " writes"));
+      return;
+    }
+    if ((batch.getWritesCount() > UNCHARGED_ENTRIES || !client.isReady())
+        && !memory.tryHold(0, Size.SMALL)) {
+      finish(Failure.OVERLOADED.status("The node has no room for this batch's replies"));
       return;
     }
     synchronized (this) {
@@ -211,7 +224,19 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private void answered(int writes) {
     unansweredBytes -= unansweredBytes * writes / Math.max(1, unanswered);
     unanswered -= writes;
+    charge();
     wakeSender();
+  }
+
+  private void charge() {
+    WriteReply.Builder last = unsent.peekLast();
+    long entries =
+        last == null ? 0 : (unsent.size() - 1L) * REPLY_ENTRIES + last.getRejectionsCount();
+    long units = entries / UNCHARGED_ENTRIES;
+    if (units != chargedUnits) {
+      chargedUnits = units;
+      memory.buffer(units * UNCHARGED_ENTRIES * ENTRY_BYTES);
+    }
   }
 
   private synchronized boolean pauseIfBehind() {
@@ -258,7 +283,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   private synchronized WriteReply.@Nullable Builder takeReply() {
-    return ended ? null : unsent.poll();
+    WriteReply.Builder reply = ended ? null : unsent.poll();
+    charge();
+    return reply;
   }
 
   /** Takes no more batches, and closes the call when all that it took are answered. */
@@ -266,6 +293,12 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     finishing = true;
     closingError = closingError == null ? error : closingError;
     wakeSender();
+  }
+
+  private void closed() {
+    openStreams.decrementAndGet();
+    end();
+    memory.close();
   }
 
   private synchronized void end() {

@@ -3,10 +3,13 @@ package dev.cenotaph.store.api;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
@@ -29,10 +32,12 @@ import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -238,6 +243,26 @@ class RowsServiceTest {
     while (node.store.openUploads.get() != count) {
       Thread.sleep(5);
     }
+  }
+
+  @Test
+  void rejectionsThatACallerDoesNotReadAreChargedUntilItLeaves() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    ResourcePool memory = Capacity.ofProcess().memory();
+    long before = memory.held();
+    WriteBatch flawed = batch(1, Collections.nCopies(WriteCall.MAX_BATCH_WRITES, put("k", -1)));
+    var stream = writer.write();
+
+    while (memory.held() < before + (4 << 20)) {
+      try {
+        stream.write(flawed, 100, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException full) {
+        // The node has yet to work through the batches that it has.
+      }
+    }
+    stream.cancel("It leaves", null);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> memory.held() <= before);
   }
 
   private List<Row> get(String key) throws Exception {
