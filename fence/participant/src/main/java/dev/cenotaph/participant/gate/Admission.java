@@ -39,7 +39,7 @@ public final class Admission {
   private final Counter refusedWrites;
 
   /** How to turn away each refused write whose event is not yet durable. */
-  private final Map<CompletableFuture<Void>, Runnable> unrecorded = new LinkedHashMap<>();
+  private final Map<Object, Runnable> unrecorded = new LinkedHashMap<>();
 
   private CompletableFuture<?> lastReplayHandedOn = CompletableFuture.completedFuture(null);
 
