@@ -39,7 +39,9 @@ public final class Admission {
   private final Counter refusedWrites;
 
   /** How to turn away each refused write whose event is not yet durable. */
-  private final Map<Object, Runnable> unrecorded = new LinkedHashMap<>();
+  private final Map<Long, Runnable> unrecorded = new LinkedHashMap<>();
+
+  private long refusals;
 
   private CompletableFuture<?> lastReplayHandedOn = CompletableFuture.completedFuture(null);
 
@@ -173,17 +175,18 @@ public final class Admission {
   private <W extends Claim> CompletableFuture<?> refuse(
       Writes<W> batch, W write, Refusal.Builder refusal) {
     CompletableFuture<Void> answered = new CompletableFuture<>();
+    long number = refusals++;
     Runnable lost =
         () -> {
-          unrecorded.remove(answered);
+          unrecorded.remove(number);
           batch.turnAway(List.of(write), "The node cannot record a refusal");
           answered.complete(null);
         };
-    unrecorded.put(answered, lost);
+    unrecorded.put(number, lost);
     audit.add(
         refusal,
         refused -> {
-          unrecorded.remove(answered);
+          unrecorded.remove(number);
           refusedWrites.increment();
           batch.refuse(write, refused);
           answered.complete(null);

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.state;
 
-import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Copy;
 import dev.cenotaph.authority.state.v1.Event;
@@ -117,7 +116,7 @@ record CopyLedger(
    * shard's last copy has nothing to be rebuilt from, so it stays in service, and stays named.
    */
   private Registration keepWriteOff(StoreCopies copies, Member place, long diskId, Intent intent) {
-    Member fresh = Iterables.getLast(copies.all());
+    Member fresh = copies.all().get(copies.all().size() - 1);
     boolean returned =
         copies.all(place.shard()).stream().anyMatch(old -> isUnwiped(old, place, diskId));
     if (!returned || obstacle(copies, List.of(fresh)).isPresent()) {
