@@ -200,6 +200,7 @@ public final class Participant {
         .setFrom(identity.incarnation().setNumber(status().incarnation()))
         .setKnown(parts.shard.known())
         .setBootId(parts.bootId)
+        .setMark(parts.witness.mark())
         .setHead(head)
         .addAllFences(parts.fences.read(from + 1, through))
         .setThrough(parts.fences.headAt(through))

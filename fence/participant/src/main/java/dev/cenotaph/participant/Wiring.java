@@ -40,6 +40,7 @@ final class Wiring {
   final Barrier barrier;
   final ShardView shard;
   final Relay relay;
+  final Witness witness;
   final DivergenceWatch divergence;
   final FencedGate gate;
   final LogMarks logMarks;
@@ -91,7 +92,7 @@ final class Wiring {
     } else {
       mirror = null;
     }
-    Witness witness = new Witness(loop, identity, env, bootId, node::condition);
+    witness = new Witness(loop, identity, env, bootId, node::condition);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum(), witness);
     SweepCounts counts =
         new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));

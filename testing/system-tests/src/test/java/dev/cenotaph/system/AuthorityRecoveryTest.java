@@ -118,7 +118,7 @@ class AuthorityRecoveryTest {
     has(event, "by", "operator");
     has(event, "state_from", "backup");
     has(event, "fences_recovered", "3");
-    assertThat(event.get("gap").asText()).contains("any event that backup did not hold");
+    assertThat(event.get("gap").asText()).contains("any event that no surviving disk");
   }
 
   @Test
@@ -276,7 +276,7 @@ class AuthorityRecoveryTest {
     wipeAuthority();
     var order =
         new AuthorityRecovery.Order(
-            "operator", null, new TreeSet<>(List.of(COPY)), new TreeSet<>());
+            cluster.tokens.operator(), null, new TreeSet<>(List.of(COPY)), new TreeSet<>());
     try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
       recovery.prepare();
       recovery.commit();
@@ -288,6 +288,13 @@ class AuthorityRecoveryTest {
     cluster.restart(COPY);
     cluster.awaitComplete(id);
     assertErased("ann");
+
+    // Only the stores now know how far the two recoveries advanced the authority's numbers.
+    wipeAuthority();
+    run(0, "recover", "authority-0");
+    run(0, "hold", "confirm");
+    cluster.awaitComplete(cluster.erase("bo"));
+    assertErased("ann", "bo");
   }
 
   @Test

@@ -131,7 +131,8 @@ class TokensTest {
         .contains("legal holds");
 
     assertThat(cluster.send("authority-0", token, "GET", "/v1/me", "").status()).isEqualTo(401);
-    assertThat(cluster.erasure(held).at("/holds/0/expires_at").isNull()).isTrue();
+    assertThat(cluster.erasure(held).get("state").asText()).isEqualTo("held");
+    assertThat(cluster.erasure(held).at("/holds/0/expires_at").isTextual()).isTrue();
   }
 
   private String create(String name, String role, String... stores) {

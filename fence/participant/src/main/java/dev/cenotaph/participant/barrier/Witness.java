@@ -44,7 +44,7 @@ public final class Witness {
   /** The members that are asked again once the disk is done. */
   private final List<Member> deferred = new ArrayList<>();
 
-  private Mark saved = Mark.getDefaultInstance();
+  private volatile Mark saved = Mark.getDefaultInstance();
   private boolean saving;
   private boolean forgotten;
 
@@ -59,6 +59,11 @@ public final class Witness {
     files = new MarkFiles(env.spoolDisk(), identity);
     IntStream.range(0, link.members()).mapToObj(Member::new).forEach(deferred::add);
     loop.execute(this::load);
+  }
+
+  /** The newest mark on its disk. Any thread may call. */
+  public Mark mark() {
+    return saved;
   }
 
   /** Whether the authority has said that its history lacks this node's mark. */

@@ -115,7 +115,7 @@ final class HoldRoutes {
             controls.read(
                 view -> {
                   HoldBook book = view.controls().holds();
-                  Positions all = Positions.range(1, book.numbers().holds());
+                  Positions all = book.numbers().allHolds();
                   Positions left =
                       (state.equals("all") ? all : book.numbers().active())
                           .intersect(subject.isEmpty() ? all : book.holdsOf(subject))

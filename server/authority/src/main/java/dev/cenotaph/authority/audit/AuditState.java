@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The audit log on a {@link Table}. An event is stored once, however its batches are repeated,
@@ -39,6 +41,7 @@ public final class AuditState implements AuditReader {
   private static final int FORMAT = 1;
   private static final int RUN_EVENTS = 256;
   private static final byte[] HEAD = {'h'};
+  private static final byte[] SEEN = {'d'};
   private static final byte[] RUNS = {'e'};
 
   private final Table table;
@@ -124,15 +127,28 @@ public final class AuditState implements AuditReader {
     return events;
   }
 
+  /** Whether every refusal in another log is in this one too. It reads none of them. */
+  boolean hasRefusalsOf(AuditState other) {
+    AtomicBoolean all = new AtomicBoolean(true);
+    other.table.scan(
+        SEEN,
+        (key, theirs) ->
+            key[0] == SEEN[0]
+                && all.compareAndSet(
+                    true, sequences(table.get(key)).containsAll(sequences(theirs))));
+    return all.get();
+  }
+
+  private static Positions sequences(byte @Nullable [] stored) {
+    return stored == null
+        ? Positions.NONE
+        : Positions.from(Io.call(() -> PositionSet.parseFrom(stored)));
+  }
+
   /** The batch's events that are not stored yet, which from now on count as stored. */
   private List<Refusal> claimUnseen(RefusalBatch batch) {
-    byte[] key =
-        Bytes.concat(key(new byte[] {'d'}, batch.getBootId()), batch.getNodeBytes().toByteArray());
-    byte[] stored = table.get(key);
-    Positions seen =
-        stored == null
-            ? Positions.NONE
-            : Positions.from(Io.call(() -> PositionSet.parseFrom(stored)));
+    byte[] key = Bytes.concat(key(SEEN, batch.getBootId()), batch.getNodeBytes().toByteArray());
+    Positions seen = sequences(table.get(key));
     Set<Long> sequences = new HashSet<>();
     List<Refusal> unseen = new ArrayList<>();
     for (Refusal refusal : batch.getRefusalsList()) {

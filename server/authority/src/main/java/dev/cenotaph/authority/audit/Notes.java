@@ -75,6 +75,14 @@ public final class Notes {
     return marks.after(position - 1, 1).values().stream().map(Acknowledgement::getAtMs).findFirst();
   }
 
+  public boolean has(Action action) {
+    return table.get(idKey(action.message())) != null;
+  }
+
+  SortedMap<Long, Acknowledgement> acknowledgements(long afterPosition, int limit) {
+    return marks.after(afterPosition, limit);
+  }
+
   void apply(Note note) {
     switch (note.getKindCase()) {
       case ACTION -> add(note.getAction());
@@ -87,7 +95,7 @@ public final class Notes {
   }
 
   private void add(StoredAction action) {
-    byte[] id = ("I" + action.getId()).getBytes(StandardCharsets.UTF_8);
+    byte[] id = idKey(action);
     if (table.get(id) == null) {
       table.put(id, new byte[] {1});
       long position = actions.append(action);
@@ -128,6 +136,10 @@ public final class Notes {
     if (acknowledgedAtMs(mark.getPosition()).orElse(Long.MAX_VALUE) > mark.getAtMs()) {
       marks.put(mark.getPosition(), mark);
     }
+  }
+
+  private static byte[] idKey(StoredAction action) {
+    return ("I" + action.getId()).getBytes(StandardCharsets.UTF_8);
   }
 
   private static Zone merge(Zone old, Zone part) {

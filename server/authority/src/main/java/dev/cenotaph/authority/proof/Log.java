@@ -20,7 +20,7 @@ public enum Log {
   }
 
   /** The last position that a checkpoint covers. */
-  long sealedBy(Checkpoint checkpoint) {
+  public long sealedBy(Checkpoint checkpoint) {
     return checkpoint.getNumber() == 0 ? 0 : checkpoint.getPositions(index);
   }
 }

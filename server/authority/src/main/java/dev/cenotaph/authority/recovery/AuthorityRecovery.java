@@ -1,15 +1,15 @@
 package dev.cenotaph.authority.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Place;
@@ -19,16 +19,15 @@ import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.LongStream;
@@ -54,14 +53,18 @@ public final class AuthorityRecovery implements Closeable {
    */
   private static final long NUMBERS_PER_MS = 1000;
 
+  /** The clock passes this in the year 2255. A store that reports more has made it up. */
+  private static final long MOST_BELIEVED = 1L << 53;
+
   /**
    * What the operator asked for.
    *
+   * @param token the operator's own
    * @param lost nodes of either kind that are gone for good
    * @param overruled nodes, or "backup", whose fence logs are not to be followed
    */
   public record Order(
-      String by, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled) {}
+      String token, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled) {}
 
   private record Prepared(
       RecoveryPeers.Survey survey, Image state, Image audit, LogPosition position) {}
@@ -88,49 +91,43 @@ public final class AuthorityRecovery implements Closeable {
     images.addOwnDisk();
     survey.members().keySet().forEach(member -> images.addSurvivor(member, peers));
     Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
-    if (images.all().stream().noneMatch(this::followed)) {
-      images.addEmpty();
-    }
-    List<Chain> copies = ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores()));
-    SurvivingTokens survivingTokens = new SurvivingTokens(config, images.all(), survey.stores());
-    List<ShardState> shards = knownShards(images.all(), survey.stores());
+    List<Mark> marks = Lists.transform(survey.stores(), store -> store.status().getMark());
+    Rebuild rebuild =
+        new Rebuild(
+            new Histories(images.all(), survey.stores(), marks), order.overruled, images::addEmpty);
+    SurvivingTokens survivingTokens =
+        new SurvivingTokens(config, rebuild.standing(), survey.stores());
+    List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
     List<Register> stores =
         new SurvivingLayout(
                 config.cluster().stores(),
-                images.all().stream().flatMap(image -> image.view().stores().stream()).toList(),
+                rebuild.standing().stream()
+                    .flatMap(image -> image.view().stores().stream())
+                    .toList(),
                 shards,
                 survivingTokens.newcomers())
             .stores();
-    checkNames(stores, copies);
-    List<Image> candidates = images.all().stream().filter(this::followed).toList();
-    Image state =
-        Collections.max(
-            candidates,
-            comparingLong(Image::length).thenComparingLong(image -> image.view().revision()));
-    Image audit = Collections.max(candidates, comparingLong(Image::auditIndex));
-    long highest =
-        LongStream.concat(
-                images.all().stream().mapToLong(Image::highestNumber),
-                shards.stream().mapToLong(ShardState::getVersion))
-            .max()
-            .orElseThrow();
-    long number = Math.max(highest, System.currentTimeMillis() * NUMBERS_PER_MS) + LEAP;
+    checkNames(stores, ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores())));
+    String by = survivingTokens.operator(order.token);
+    long number = nextEra(images.all(), survey.stores(), shards);
 
-    long kept = state.length();
-    registerForgotten(state, stores);
-    Chain longest = mergeFences(state, copies);
-    beginEra(state, survey, Recover.newBuilder().setRevision(number).addAllKnownShards(shards));
-    survivingTokens.revokeAgain(state, order.by);
+    Image state = rebuild.state();
+    registerForgotten(state, stores, by);
+    Chain longest = rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
+    survivingTokens.mergeInto(state);
+    Image audit = rebuild.mergeAuditTrails();
+    long recovered = state.withoutRequester();
     Report report =
         new Report(
             state.name(),
             audit.name(),
             longest.name(),
-            kept,
-            state.length() - kept,
-            backupTakenAtMs);
-    audit.record(report.toAction(order));
-    audit.replaceKey(order.by);
+            state.length() - recovered,
+            recovered,
+            backupTakenAtMs,
+            rebuild.notes());
+    audit.record(report.toAction(by, order));
+    audit.replaceKey(by);
     prepared = new Prepared(survey, state, audit, new LogPosition(number, number));
     return report;
   }
@@ -142,8 +139,8 @@ public final class AuthorityRecovery implements Closeable {
       throw new RecoveryRefusedException("a node restarted or took a fence meanwhile; try again");
     }
     // The audit log goes first, so that no crash can leave a recovery without its record.
-    ready.audit.seedAudit(config, ready.position);
-    ready.state.seedFences(config, ready.position);
+    ready.audit.seedAudit(StoppedGroup.of(config, Replication.AUDIT), ready.position);
+    ready.state.seedFences(StoppedGroup.of(config, Replication.FENCE), ready.position);
     onDisk.close();
   }
 
@@ -158,8 +155,17 @@ public final class AuthorityRecovery implements Closeable {
     ready.survey.members().forEach((name, boot) -> peers.admit(name, boot, ready.position));
   }
 
-  private boolean followed(Chain copy) {
-    return !order.overruled.contains(copy.name());
+  /** The stores show how high an earlier recovery went, if every disk of that one is lost. */
+  private static long nextEra(List<Image> images, List<StoreCopy> stores, List<ShardState> shards) {
+    LongStream heard =
+        LongStream.concat(
+            shards.stream().mapToLong(ShardState::getVersion),
+            stores.stream().flatMapToLong(StoreCopy::numbers));
+    return LongStream.concat(
+                images.stream().mapToLong(Image::highestNumber),
+                heard.filter(number -> number < MOST_BELIEVED))
+            .reduce(System.currentTimeMillis() * NUMBERS_PER_MS, Math::max)
+        + LEAP;
   }
 
   private static List<ShardState> knownShards(List<Image> images, List<StoreCopy> stores) {
@@ -190,24 +196,14 @@ public final class AuthorityRecovery implements Closeable {
     RecoveryRefusedException.throwIfAny(problems);
   }
 
-  /** Merges the copies of the fence log into the state, and returns the longest. */
-  private Chain mergeFences(Image state, List<Chain> copies) {
-    Chain longest = Merge.longest(copies.stream().filter(this::followed).toList());
-    Merge.extend(state, longest);
-    Map<Chain, Long> overruled =
-        Maps.toMap(Iterables.filter(copies, copy -> !followed(copy)), state::sharedWith);
-    overruled.forEach((copy, shared) -> Merge.eraseAgain(state, copy, shared));
-    return longest;
-  }
-
   /**
    * Registers the stores and copies that the state has forgotten. This comes before any fence is
    * added, because an erasure that precedes every store would be complete at once.
    */
-  private void registerForgotten(Image state, List<Register> stores) {
+  private static void registerForgotten(Image state, List<Register> stores, String by) {
     View before = state.view();
     for (Register store : stores) {
-      Change.Builder change = Change.newBuilder().setBy(order.by);
+      Change.Builder change = Change.newBuilder().setBy(by);
       if (!before.shards().states(store.getStore()).isEmpty()) {
         state.apply(change.setAddCopies(store));
       } else if (!before.isRetired(store.getStore())) {
@@ -216,7 +212,8 @@ public final class AuthorityRecovery implements Closeable {
     }
   }
 
-  private void beginEra(Image state, RecoveryPeers.Survey survey, Recover.Builder recover) {
+  private Recover.Builder era(RecoveryPeers.Survey survey) {
+    Recover.Builder recover = Recover.newBuilder();
     for (StoreSpec store : config.cluster().stores()) {
       if (store.lease() != null) {
         int leaseMs = Math.toIntExact(store.lease().length().toMillis());
@@ -230,7 +227,7 @@ public final class AuthorityRecovery implements Closeable {
         recover.putLeasesMs(node, copy.status().getLeaseMs());
       }
     }
-    state.apply(Change.newBuilder().setBy(order.by).setRecover(recover));
+    return recover;
   }
 
   private Prepared prepared() {

@@ -1,9 +1,11 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** One copy of the fence log: a store node's, an authority node's or a backup's. */
 interface Chain {
@@ -19,14 +21,20 @@ interface Chain {
   /** At least one, and at most {@code limit}, of the entries after a position below the head. */
   List<Fence> fences(long after, int limit);
 
+  /** Who asked for each of these entries, as far as the copy knows. */
+  default List<Intent> intents(long after, int count) {
+    return Collections.nCopies(count, Merge.unknown());
+  }
+
   default long length() {
     return head().getPosition();
   }
 
-  default void forEachPage(long after, Consumer<List<Fence>> reader) {
+  /** The reader is given each page, and the position before it. */
+  default void forEachPage(long after, ObjLongConsumer<List<Fence>> reader) {
     for (long done = after; done < length(); ) {
       List<Fence> page = fences(done, (int) Math.min(PAGE, length() - done));
-      reader.accept(page);
+      reader.accept(page, done);
       done += page.size();
     }
   }

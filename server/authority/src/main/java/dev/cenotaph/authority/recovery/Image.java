@@ -1,26 +1,41 @@
 package dev.cenotaph.authority.recovery;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditMachine;
+import dev.cenotaph.authority.audit.AuditMerge;
+import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.audit.FreshKey;
+import dev.cenotaph.authority.audit.v1.Checkpoint;
+import dev.cenotaph.authority.proof.Entry;
+import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.replication.Machine;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Requester;
+import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The authority's whole state according to one disk or backup, in a working copy. */
 final class Image implements Chain, Closeable {
@@ -29,6 +44,11 @@ final class Image implements Chain, Closeable {
   private final AuditMachine audit;
   private LogPosition fenceEnd = LogPosition.NONE;
   private LogPosition auditEnd = LogPosition.NONE;
+  private @Nullable View committed;
+  private @Nullable View loaded;
+
+  /** The first of its own fences that has been given a requester since it was loaded. */
+  private long firstRenamed = Long.MAX_VALUE;
 
   Image(String name, Path work, String clusterId) {
     this.name = name;
@@ -36,19 +56,87 @@ final class Image implements Chain, Closeable {
     audit = new AuditMachine(work.resolve("audit"));
   }
 
+  /** Feeds one group's snapshot and log to a machine, as {@link StoppedGroup#replay} does. */
+  interface Replay {
+    LogPosition into(Machine machine, Runnable atSnapshot) throws IOException;
+  }
+
   /** A folder that does not exist gives the empty state. */
   void load(Path raft) throws IOException {
-    fenceEnd = new StoppedGroup(raft, Replication.FENCE).replay(fences);
-    auditEnd = new StoppedGroup(raft, Replication.AUDIT).replay(audit);
+    load(
+        new StoppedGroup(raft, Replication.FENCE)::replay,
+        new StoppedGroup(raft, Replication.AUDIT)::replay);
+  }
+
+  void load(Replay fenceGroup, Replay auditGroup) throws IOException {
+    fenceEnd = fenceGroup.into(fences, () -> committed = view());
+    auditEnd = auditGroup.into(audit, () -> {});
+    loaded = view();
   }
 
   View view() {
     return fences.read(view -> view).orElseThrow();
   }
 
-  /** Counts the audit group's commands, and so tells which copy of its log goes furthest. */
-  long auditIndex() {
-    return auditEnd.index();
+  /** The state in its snapshot. Only the entries after that can have been discarded. */
+  View committed() {
+    return requireNonNull(committed);
+  }
+
+  AuditState trail() {
+    return audit.look(state -> state);
+  }
+
+  LogPosition fenceEnd() {
+    return fenceEnd;
+  }
+
+  LogPosition auditEnd() {
+    return auditEnd;
+  }
+
+  /** The revision of its last recovery, or 0. */
+  long era() {
+    return requireNonNull(loaded).controls().saved().getRecoveredIn();
+  }
+
+  /** The last Raft term that this history reached in an era, or 0. */
+  long lastTermIn(long era) {
+    return era == era() ? fenceEnd.term() : view().controls().saved().getLastTermsOrDefault(era, 0);
+  }
+
+  /** Whether a merged state shows the registrations and requesters that this image signed. */
+  boolean signedWhatIsIn(Image state) {
+    Checkpoint last = trail().notes().lastCheckpoint();
+    int signed = (int) Log.REGISTRY.sealedBy(last);
+    long fences = Log.FENCES.sealedBy(last);
+    if (firstRenamed <= fences) {
+      return false;
+    }
+    long shown = Math.min(fences, sharedWith(state));
+    for (long after = 0; after < shown; after += PAGE) {
+      int count = (int) Math.min(PAGE, shown - after);
+      if (Streams.zip(
+              intents(after, count).stream(),
+              state.intents(after, count).stream(),
+              (own, now) -> Merge.isUnknown(own) && !own.equals(now))
+          .anyMatch(changed -> changed)) {
+        return false;
+      }
+    }
+    return Iterables.elementsEqual(
+        Iterables.limit(Entry.ofRegistry(requireNonNull(loaded).stores()), signed),
+        Iterables.limit(Entry.ofRegistry(state.view().stores()), signed));
+  }
+
+  /** How many of its fences have no known requester. */
+  long withoutRequester() {
+    long unknown = 0;
+    for (long after = 0; after < length(); after += PAGE) {
+      List<Intent> page = intents(after, (int) Math.min(PAGE, length() - after));
+      unknown += page.stream().filter(Merge::isUnknown).count();
+    }
+    return unknown;
   }
 
   /** No term, index or revision in this state is higher. */
@@ -71,6 +159,43 @@ final class Image implements Chain, Closeable {
     }
   }
 
+  void salvage(Salvage.Builder found) {
+    for (Requester known : found.getRequestersList()) {
+      if (known.getFirst() <= requireNonNull(loaded).position()) {
+        firstRenamed = Math.min(firstRenamed, known.getFirst());
+      }
+    }
+    apply(Change.newBuilder().setBy("recovery").setSalvage(found));
+  }
+
+  /** Appends what only another image's audit log has. */
+  void takeAuditTrail(Image other, boolean sameFences) {
+    AuditMerge merge = new AuditMerge(trail(), other.trail());
+    merge.refusals();
+    // Other actions tell of something that happened, whatever became of their entries.
+    boolean replaced =
+        other.era() == era() && other.auditEnd.term() < auditEnd.term() && !other.isBackup();
+    merge.actions(action -> !(replaced && action.getType().startsWith("key_")));
+    if (sameFences) {
+      merge.acknowledgements();
+    }
+  }
+
+  /** Audits the events in an image's state that had not reached any surviving audit log. */
+  void takeEvents(Image other) {
+    ControlView controls = other.view().controls();
+    for (long after = 0; after < controls.saved().getEvents(); after += PAGE) {
+      controls.events(Positions.range(after + 1, after + PAGE)).stream()
+          .map(Action::of)
+          .filter(action -> !trail().notes().has(action))
+          .forEach(this::record);
+    }
+  }
+
+  private boolean isBackup() {
+    return name.equals(Images.BACKUP);
+  }
+
   void record(Action action) {
     audit.apply(0, action.command());
   }
@@ -82,12 +207,12 @@ final class Image implements Chain, Closeable {
     audit.apply(0, FreshKey.after(audit.look(state -> state.notes().keys().size()), by).command());
   }
 
-  void seedFences(NodeConfig node, LogPosition position) throws IOException {
-    StoppedGroup.of(node, Replication.FENCE).seed(fences, position);
+  void seedFences(StoppedGroup group, LogPosition position) throws IOException {
+    group.seed(fences, position);
   }
 
-  void seedAudit(NodeConfig node, LogPosition position) throws IOException {
-    StoppedGroup.of(node, Replication.AUDIT).seed(audit, position);
+  void seedAudit(StoppedGroup group, LogPosition position) throws IOException {
+    group.seed(audit, position);
   }
 
   @Override
@@ -108,6 +233,11 @@ final class Image implements Chain, Closeable {
   @Override
   public List<Fence> fences(long after, int limit) {
     return view().fences(after, limit);
+  }
+
+  @Override
+  public List<Intent> intents(long after, int count) {
+    return view().intents(after, count);
   }
 
   @Override

@@ -60,8 +60,9 @@ final class Images implements Closeable {
   }
 
   /** Adds an empty image, for use when every other image is overruled. */
-  void addEmpty() {
+  Image addEmpty() {
     add("nothing", () -> raft("nothing"));
+    return opened.get(opened.size() - 1);
   }
 
   private Archive.Manifest unpack(String name, Path archive) throws IOException {

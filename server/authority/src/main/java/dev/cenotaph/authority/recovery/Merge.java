@@ -2,13 +2,15 @@ package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparingLong;
 
-import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Fences;
-import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Requester;
+import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +18,17 @@ import java.util.Map;
 /** Brings an image's fence log up to all that the other copies hold. */
 final class Merge {
   /** Stands for the requester of a fence whose record of intent was lost. */
-  private static final String UNKNOWN = "(unknown: recovered)";
+  static final String UNKNOWN = "(unknown: recovered)";
 
   private Merge() {}
+
+  static Intent unknown() {
+    return Intent.newBuilder().setBy(UNKNOWN).setAtMs(System.currentTimeMillis()).build();
+  }
+
+  static boolean isUnknown(Intent intent) {
+    return intent.getBy().equals(UNKNOWN);
+  }
 
   /** The longest of the copies. It refuses unless every other copy is a prefix of it. */
   static Chain longest(List<Chain> copies) {
@@ -42,30 +52,77 @@ final class Merge {
 
   /** Appends what a copy that continues the image holds beyond it. */
   static void extend(Image image, Chain longer) {
-    longer.forEachPage(image.length(), page -> append(image, page));
+    longer.forEachPage(image.length(), (page, after) -> append(image, page));
     if (!image.head().equals(longer.head())) {
       throw new RecoveryRefusedException(longer.name() + "'s fences do not match its own hash");
     }
   }
 
+  /** Fills in the requesters that the image lacks, from a copy that it continues. */
+  static void takeRequesters(Image image, Image other) {
+    for (long after = 0; after < other.length() && !other.equals(image); after += Chain.PAGE) {
+      int count = (int) Math.min(Chain.PAGE, other.length() - after);
+      name(image, after, other.intents(after, count));
+    }
+  }
+
   /**
-   * Takes over the erasures of an overruled copy. Each subject that it erased after the two logs
-   * diverged, and did not reopen, is erased again here unless it already is. The copy's positions
-   * are lost, but its tombstones are not.
+   * Repeats the erasures and reopenings that an overruled copy made after the two logs diverged, so
+   * that no subject is at a lower generation here than there. Their positions are lost.
+   *
+   * @return by subject, the erasures that were left out because of a hold
    */
-  static void eraseAgain(Image image, Chain overruled, long shared) {
-    Map<String, Long> generations = new LinkedHashMap<>();
+  static Map<String, Intent> repeat(Image image, Chain overruled, long shared, HoldMerge holds) {
+    Map<String, Intent> deferred = new LinkedHashMap<>();
     overruled.forEachPage(
-        shared, page -> page.forEach(f -> generations.put(f.getSubject(), f.getGeneration())));
-    List<Fence> tombstones = new ArrayList<>();
-    generations.forEach(
-        (subject, there) -> {
-          long here = image.view().subject(subject).getGeneration();
-          if (Generations.isTombstone(there) && !Generations.isTombstone(here)) {
-            tombstones.add(Fence.newBuilder().setSubject(subject).setGeneration(here + 1).build());
+        shared,
+        (page, after) -> {
+          List<Intent> theirs = overruled.intents(after, page.size());
+          Map<String, Long> generations = new HashMap<>();
+          List<Fence> fences = new ArrayList<>();
+          List<Intent> intents = new ArrayList<>();
+          for (int i = 0; i < page.size(); i++) {
+            String subject = page.get(i).getSubject();
+            long here =
+                generations.computeIfAbsent(subject, s -> image.view().subject(s).getGeneration());
+            while (here < page.get(i).getGeneration()) {
+              if (holds.protects(subject, here)) {
+                deferred.putIfAbsent(subject, theirs.get(i));
+                break;
+              }
+              generations.put(subject, ++here);
+              fences.add(Fence.newBuilder().setSubject(subject).setGeneration(here).build());
+              intents.add(theirs.get(i));
+            }
+          }
+          if (!fences.isEmpty()) {
+            append(image, fences);
+            name(image, image.length() - fences.size(), intents);
           }
         });
-    Iterables.partition(tombstones, Chain.PAGE).forEach(page -> append(image, page));
+    return deferred;
+  }
+
+  /** Gives the entries that follow a position these intents, where their own are unknown. */
+  private static void name(Image image, long after, List<Intent> intents) {
+    List<Intent> own = image.intents(after, intents.size());
+    Salvage.Builder found = Salvage.newBuilder();
+    Requester.Builder run = null;
+    for (int i = 0; i < intents.size(); i++) {
+      if (isUnknown(own.get(i)) && !isUnknown(intents.get(i))) {
+        if (run == null || !intents.get(i).equals(intents.get(i - 1))) {
+          // The other history may have numbered its requests differently.
+          run = found.addRequestersBuilder().setFirst(after + i + 1);
+          run.setIntent(intents.get(i).toBuilder().clearRequest());
+        }
+        run.setLast(after + i + 1);
+      } else {
+        run = null;
+      }
+    }
+    if (found.getRequestersCount() > 0) {
+      image.salvage(found);
+    }
   }
 
   private static void append(Image image, List<Fence> fences) {

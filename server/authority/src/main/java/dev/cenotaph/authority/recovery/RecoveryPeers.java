@@ -47,7 +47,7 @@ final class RecoveryPeers implements Closeable {
     }
 
     private List<?> statuses() {
-      return Lists.transform(stores, StoreCopy::status);
+      return Lists.transform(stores, store -> store.status().toBuilder().clearMark().build());
     }
   }
 

@@ -1,14 +1,18 @@
 package dev.cenotaph.authority.recovery;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.cenotaph.authority.audit.Action;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a recovery took the authority's state from.
  *
  * @param fencesKept the entries of the fence log whose records of intent survived
- * @param fencesRecovered the entries after those, whose requesters are unknown
+ * @param fencesRecovered the others, whose requesters are unknown
+ * @param notes what the operator should check, a line each
  */
 public record Report(
     String stateFrom,
@@ -16,14 +20,31 @@ public record Report(
     String fencesFrom,
     long fencesKept,
     long fencesRecovered,
-    @Nullable Long backupTakenAtMs) {
+    @Nullable Long backupTakenAtMs,
+    List<String> notes) {
+  private static final int NOTES_AUDITED = 100;
+  private static final String GAP =
+      "The audit log may have a gap before this recovery: it lacks any event that no surviving disk"
+          + " or backup held, and any erasure or reopening that no surviving copy of the fence log held.";
+  private static final String CONTROLS =
+      "Stores keep no copy of legal holds. Any hold, held request, cancellation or new token that no"
+          + " surviving disk or backup has is lost. Erasures are refused until an operator confirms"
+          + " the holds, and earlier ones are partial until each store has been scanned again."
+          + " A new key signs from now on: keep your old key file.";
+
   public String summary() {
-    return "Fences kept from %s: %d. Recovered from other copies, with no requester: %d.%n%s%n%s"
-        .formatted(stateFrom, fencesKept, fencesRecovered, gap(), controls());
+    return "Fences kept from %s and the other sources: %d. Recovered with no requester: %d.%n%s%n%s%s"
+        .formatted(
+            stateFrom,
+            fencesKept,
+            fencesRecovered,
+            GAP,
+            CONTROLS,
+            notes.stream().map("%n  %s"::formatted).collect(joining()));
   }
 
-  Action toAction(AuthorityRecovery.Order order) {
-    return Action.of("authority_recovered", order.by())
+  Action toAction(String by, AuthorityRecovery.Order order) {
+    return Action.of("authority_recovered", by)
         .with("state_from", stateFrom)
         .with("audit_from", auditFrom)
         .with("fences_from", fencesFrom)
@@ -33,21 +54,8 @@ public record Report(
             "backup_taken_at", backupTakenAtMs == null ? "" : Instant.ofEpochMilli(backupTakenAtMs))
         .with("lost", String.join(",", order.lost()))
         .with("overruled", String.join(",", order.overruled()))
-        .with("gap", gap())
-        .with("controls", controls());
-  }
-
-  private String controls() {
-    return ("Stores keep no copy of legal holds. Any hold, held request, cancellation, pause or new token"
-            + " that %s did not have is lost. Erasures are refused until an operator confirms"
-            + " the holds, and earlier ones are partial until each store has been scanned again."
-            + " A new key signs from now on: keep your old key file.")
-        .formatted(stateFrom);
-  }
-
-  private String gap() {
-    return ("The audit log may have a gap before this recovery: it lacks any event that %s did not"
-            + " hold, and any erasure or reopening that no surviving copy of the fence log held.")
-        .formatted(auditFrom);
+        .with("gap", GAP)
+        .with("controls", CONTROLS)
+        .with("notes", notes.stream().limit(NOTES_AUDITED).collect(joining(" ")));
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.ShardState;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The fence log of one of a store node's copies, read from the running node and named after it. */
@@ -38,6 +39,11 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
             state ->
                 state.getCopiesList().stream()
                     .allMatch(place -> CopyId.of(place.getNode()).store().equals(id().store())));
+  }
+
+  /** The authority's numbers that the node has kept. */
+  LongStream numbers() {
+    return LongStream.of(status.getMark().getNumber(), status.getTokenList().getVersion());
   }
 
   @Override

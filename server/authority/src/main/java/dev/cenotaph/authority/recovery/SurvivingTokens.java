@@ -1,61 +1,91 @@
 package dev.cenotaph.authority.recovery;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
+import static java.util.function.BinaryOperator.maxBy;
 import static java.util.stream.Collectors.toSet;
 
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.http.SavedTokens;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Token;
 import dev.cenotaph.protocol.v1.TokenList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
- * The merge of all surviving copies of the token list. It can only revoke: a token that the
- * recovered state lacks is not brought back, since any store could have made it up.
+ * The merge of all surviving copies of the token list. A store's copy can only revoke: a token that
+ * no disk, backup or configuration has is not brought back, since any store could have made it up.
  */
 final class SurvivingTokens {
+  private final NodeConfig config;
+  private final List<Image> images;
   private final List<Token> configured;
-  private final List<Token> heard;
 
+  /** In the authority's own lists, the latest first. */
+  private final List<Token> issued;
+
+  private final List<Token> heard;
+  private final Set<String> revoked;
+
+  /** {@code images} has the latest first. */
   SurvivingTokens(NodeConfig config, List<Image> images, List<StoreCopy> stores) {
+    this.config = config;
+    this.images = images;
     configured = config.grants().stream().map(Grant::toMessage).toList();
-    Grants all = SavedTokens.load(config);
-    images.forEach(image -> all.learn(tokenList(image)));
-    stores.forEach(store -> all.learn(store.status().getTokenList()));
-    heard = all.tokenList().getTokensList();
+    issued = images.stream().flatMap(image -> tokenList(image).getTokensList().stream()).toList();
+    heard = new ArrayList<>(issued);
+    heard.addAll(SavedTokens.load(config).tokenList().getTokensList());
+    stores.forEach(store -> heard.addAll(store.status().getTokenList().getTokensList()));
+    revoked =
+        heard.stream().filter(t -> t.getRevokedIn() != 0).map(Token::getSha256).collect(toSet());
   }
 
   /** The nodes of the stores that joined the running cluster, each of which brought a token. */
   List<String> newcomers() {
-    return heard.stream().filter(token -> is(Role.NODE, token)).map(Token::getName).toList();
+    return heard.stream().filter(t -> is(Role.NODE, t)).map(Token::getName).distinct().toList();
   }
 
-  /** Revokes again what the state has forgotten, so that no such token works even briefly. */
-  void revokeAgain(Image state, String operator) {
-    Set<String> revoked =
-        heard.stream()
-            .filter(token -> token.getRevokedIn() != 0)
-            .map(Token::getSha256)
-            .collect(toSet());
-    List<Token> known = Grants.merge(configured, tokenList(state));
-    if (known.stream()
-        .noneMatch(
-            token ->
-                token.getName().equals(operator)
-                    && is(Role.OPERATOR, token)
-                    && !revoked.contains(token.getSha256()))) {
-      throw new RecoveryRefusedException(
-          ("the token of %s is revoked, or newer than the state of %s; use another operator's, or"
-                  + " add one under a new name to the grants in each authority node's node.json")
-              .formatted(operator, state.name()));
-    }
-    for (Token token : known) {
+  /** The name of the operator who holds a token. No node is serving that could check it. */
+  String operator(String secret) {
+    Grants grants = new Grants(config.grants());
+    grants.learn(TokenList.newBuilder().setVersion(1).addAllTokens(lacking(List.of())).build());
+    return grants
+        .authenticate("Bearer " + secret)
+        .filter(grant -> grant.role() == Role.OPERATOR && !revoked.contains(grant.tokenSha256()))
+        .map(Grant::name)
+        .orElseThrow(
+            () ->
+                new RecoveryRefusedException(
+                    "this needs an operator's token, and yours is none, is revoked, or is newer than"
+                        + " every disk and backup; use another operator's, or add one under a new"
+                        + " name to the grants in each authority node's node.json"));
+  }
+
+  /** Adds what the state lacks, and revokes again, so that no revoked token works even briefly. */
+  void mergeInto(Image state) {
+    Salvage.Builder found =
+        Salvage.newBuilder().addAllTokens(lacking(tokenList(state).getTokensList()));
+    describeNewcomers(state, found);
+    state.salvage(found);
+    for (Token token : Grants.merge(configured, tokenList(state))) {
       if (token.getRevokedIn() == 0 && revoked.contains(token.getSha256())) {
         TokenChange.Builder change =
             TokenChange.newBuilder().setToken(token).addAllConfigured(configured);
@@ -65,6 +95,47 @@ final class SurvivingTokens {
                 .setControl(Control.newBuilder().setRevokeToken(change)));
       }
     }
+  }
+
+  /**
+   * The tokens to add to a list. Of two that forks gave one name, the later fork's stands. A node
+   * that has run since before another joined knows that one's token only from the list.
+   */
+  private List<Token> lacking(List<Token> listed) {
+    Set<String> names = new HashSet<>();
+    listed.forEach(token -> names.add(token.getName()));
+    List<String> newcomers = newcomers();
+    Stream<Token> nodes =
+        configured.stream().filter(t -> is(Role.NODE, t) && newcomers.contains(t.getName()));
+    return Stream.concat(issued.stream(), nodes).filter(t -> names.add(t.getName())).toList();
+  }
+
+  /** Such a node also knows the other's address only from the state. */
+  private void describeNewcomers(Image state, Salvage.Builder found) {
+    Map<String, String> maps = new HashMap<>(state.view().controls().saved().getNewcomersMap());
+    BiConsumer<String, String> offer =
+        (store, json) -> maps.merge(store, json, maxBy(comparingInt(m -> nodeCount(store, m))));
+    images.forEach(image -> image.view().controls().saved().getNewcomersMap().forEach(offer));
+    ClusterMap cluster = config.cluster();
+    List<String> newcomers = newcomers();
+    for (StoreSpec store : cluster.stores()) {
+      List<NodeSpec> nodes = cluster.nodesOf(store.name());
+      if (nodes.stream().anyMatch(node -> newcomers.contains(node.name()))) {
+        ClusterMap map =
+            new ClusterMap(
+                cluster.id(),
+                List.of(store),
+                Stream.concat(cluster.authority().stream(), nodes.stream()).toList());
+        offer.accept(store.name(), Io.call(() -> Json.MAPPER.writeValueAsString(map)));
+      }
+    }
+    found.putAllNewcomers(maps);
+  }
+
+  private static int nodeCount(String store, String map) {
+    return map.isEmpty()
+        ? 0
+        : Json.parse(map.getBytes(UTF_8), ClusterMap.class).nodesOf(store).size();
   }
 
   private static TokenList tokenList(Image image) {

@@ -26,12 +26,14 @@ public final class StoppedGroup {
 
   /**
    * Gives a machine the snapshot and all of the log, and says where that ends. Which of the last
-   * entries were committed cannot be known here, so all count: whoever sent one was told either
-   * that it had taken effect or that it still might.
+   * entries were committed cannot be known here.
+   *
+   * @param atSnapshot runs when the machine holds the snapshot alone, all of which was committed
    */
-  public LogPosition replay(Machine machine) throws IOException {
+  public LogPosition replay(Machine machine, Runnable atSnapshot) throws IOException {
     DurableFiles.createFolder(folder);
     LogPosition end = new Snapshots(folder).load(machine);
+    atSnapshot.run();
     for (LogSegmentPath segment : new RaftLogFiles(folder).list()) {
       for (LogEntryProto entry : RaftLogFiles.read(segment)) {
         if (entry.getIndex() > end.index() + 1) {

@@ -5,7 +5,10 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.Requester;
+import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.storage.Table;
@@ -48,6 +51,7 @@ final class ControlLedger {
   private final AlertLedger alerts;
   private final Map<String, Deliveries> deliveries = new TreeMap<>();
   private final Map<String, String> newcomers;
+  private final Map<Long, Long> lastTerms;
   private long audited;
   private long reopenings;
   private long recoveredIn;
@@ -65,6 +69,7 @@ final class ControlLedger {
     alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     newcomers = new TreeMap<>(saved.getNewcomersMap());
+    lastTerms = new TreeMap<>(saved.getLastTermsMap());
     audited = saved.getAudited();
     reopenings = saved.getReopenings();
     recoveredIn = saved.getRecoveredIn();
@@ -103,6 +108,7 @@ final class ControlLedger {
               .addAllDeliveries(deliveries.values())
               .putAllNewcomers(newcomers)
               .setRecoveredIn(recoveredIn)
+              .putAllLastTerms(lastTerms)
               .setMark(mark)
               .build();
       view = new ControlView(records, holds.book(), rest);
@@ -137,10 +143,7 @@ final class ControlLedger {
   /** Takes in the entries that now end the fence log. */
   void appended(List<Fence> fences, Intent intent) {
     long position = host.log.position() - fences.size();
-    if (!intent.getTicket().isEmpty()) {
-      records.index(
-          Index.ERASURES_BY_TICKET, intent.getTicket(), position + 1, host.log.position());
-    }
+    indexTicket(intent, position + 1, host.log.position());
     for (Fence fence : fences) {
       position++;
       if (!Generations.isTombstone(fence.getGeneration())) {
@@ -171,12 +174,33 @@ final class ControlLedger {
     }
   }
 
-  void recovered(Intent intent, long revision) {
+  void recovered(Recover recover) {
+    long revision = recover.getRevision();
+    lastTerms.put(recoveredIn, recover.getLastTerm());
     recoveredIn = revision;
     mark = Mark.newBuilder().setNumber(revision).build();
     tokens.leap(revision);
-    holds.recovered(intent);
+    holds.recovered(revision);
     view = null;
+  }
+
+  void salvage(Salvage found, Intent intent) {
+    long revision = host.revise.getAsLong();
+    for (Requester known : found.getRequestersList()) {
+      indexTicket(known.getIntent(), known.getFirst(), known.getLast());
+    }
+    found.getHoldsList().forEach(hold -> holds.adopt(hold, intent));
+    found.getCancellationsList().forEach(request -> holds.withdraw(request, revision));
+    found.getRequestsList().forEach(request -> holds.adopt(request, intent));
+    tokens.adopt(found.getTokensList(), revision);
+    newcomers.putAll(found.getNewcomersMap());
+    view = null;
+  }
+
+  private void indexTicket(Intent intent, long first, long last) {
+    if (!intent.getTicket().isEmpty()) {
+      records.index(Index.ERASURES_BY_TICKET, intent.getTicket(), first, last);
+    }
   }
 
   private Outcome.Builder dispatch(Control control, Registry registry, Intent intent) {

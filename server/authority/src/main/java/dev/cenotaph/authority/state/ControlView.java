@@ -40,10 +40,13 @@ public final class ControlView {
    * assumed that anything might have been lost.
    */
   public boolean remembers(Mark mark) {
-    long number = mark.getNumber();
+    return mark.getNumber() <= saved.getRecoveredIn() || applied(mark);
+  }
+
+  /** Whether this history, in any era, has the very command that made a mark. */
+  public boolean applied(Mark mark) {
     return mark.equals(saved.getMark())
-        || number <= saved.getRecoveredIn()
-        || (number <= saved.getMark().getNumber() && records.has(mark));
+        || (mark.getNumber() <= saved.getMark().getNumber() && records.has(mark));
   }
 
   public Deliveries deliveries(String endpoint) {

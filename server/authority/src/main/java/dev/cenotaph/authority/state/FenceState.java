@@ -14,6 +14,7 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.state.v1.WriteOff;
@@ -169,6 +170,7 @@ public final class FenceState {
         yield Outcome.newBuilder();
       }
       case RECOVER -> recover(change.getRecover(), intent);
+      case SALVAGE -> salvage(change.getSalvage(), intent);
       case DECLARE -> inspections.declare(change.getDeclare(), registry, intent);
       case CONTROL -> controls.apply(change.getControl(), registry, intent);
       case ROTATE_AFTER -> Outcome.newBuilder().setNumber(change.getRotateAfter());
@@ -381,9 +383,15 @@ public final class FenceState {
     rechecks = revision;
     registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
     epoch = new RecoveryEpoch(stamp(intent));
-    controls.recovered(intent, revision);
+    controls.recovered(recover);
     nodes.recovered(recover, registry, intent.getAtMs());
     shards.recovered(recover.getKnownShardsList(), revision);
+    return Outcome.newBuilder();
+  }
+
+  private Outcome.Builder salvage(Salvage found, Intent intent) {
+    found.getRequestersList().forEach(records::replaceIntents);
+    controls.salvage(found, intent);
     return Outcome.newBuilder();
   }
 

@@ -20,13 +20,28 @@ public final class HoldBook {
   private static final int MOST_FOUND = 100_000;
 
   /**
-   * Holds and requests are each numbered from 1.
+   * Holds and requests are each numbered from 1. A recovery skips the numbers that may have been
+   * lost.
    *
    * @param active the holds in force
    * @param waiting the requests that have neither started nor been cancelled
    */
   public record Numbers(
-      long holds, long requests, Positions active, Positions waiting, Positions cancelled) {}
+      long holds,
+      long requests,
+      Positions active,
+      Positions waiting,
+      Positions cancelled,
+      Positions skippedHolds,
+      Positions skippedRequests) {
+    public Positions allHolds() {
+      return Positions.range(1, holds).minus(skippedHolds);
+    }
+
+    public Positions allRequests() {
+      return Positions.range(1, requests).minus(skippedRequests);
+    }
+  }
 
   private final ControlRecords records;
   private final Numbers numbers;
@@ -77,7 +92,7 @@ public final class HoldBook {
   }
 
   public Optional<Hold> hold(long number) {
-    if (number < 1 || number > numbers.holds) {
+    if (number < 1 || number > numbers.holds || numbers.skippedHolds.contains(number)) {
       return Optional.empty();
     }
     Hold.Builder hold = records.hold(number).toBuilder();
@@ -88,7 +103,7 @@ public final class HoldBook {
   }
 
   public Optional<HeldRequest> request(long number) {
-    if (number < 1 || number > numbers.requests) {
+    if (number < 1 || number > numbers.requests || numbers.skippedRequests.contains(number)) {
       return Optional.empty();
     }
     HeldRequest.Builder request = records.request(number).toBuilder();
@@ -127,6 +142,8 @@ public final class HoldBook {
         .setActive(numbers.active.toMessage())
         .setWaiting(numbers.waiting.toMessage())
         .setCancelled(numbers.cancelled.toMessage())
+        .setSkippedHolds(numbers.skippedHolds.toMessage())
+        .setSkippedRequests(numbers.skippedRequests.toMessage())
         .setUnconfirmed(unconfirmed)
         .setContradictedBy(contradictedBy)
         .build();

@@ -12,6 +12,7 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import java.time.Instant;
@@ -57,6 +58,8 @@ final class HoldLedger {
   private final NumberSet active;
   private final NumberSet waiting;
   private final NumberSet cancelled;
+  private final NumberSet skippedHolds;
+  private final NumberSet skippedRequests;
   private boolean unconfirmed;
   private String contradictedBy;
 
@@ -75,6 +78,8 @@ final class HoldLedger {
     active = new NumberSet(saved.getActive());
     waiting = new NumberSet(saved.getWaiting());
     cancelled = new NumberSet(saved.getCancelled());
+    skippedHolds = new NumberSet(saved.getSkippedHolds());
+    skippedRequests = new NumberSet(saved.getSkippedRequests());
     unconfirmed = saved.getUnconfirmed();
     contradictedBy = saved.getContradictedBy();
     active.all().stream().mapToObj(records::hold).forEach(this::remember);
@@ -88,7 +93,14 @@ final class HoldLedger {
     long nextExpiryMs = unconfirmed() || expiring.isEmpty() ? 0 : expiring.first().getExpiresAtMs();
     return new HoldBook(
         records,
-        new HoldBook.Numbers(holds, requests, active.all(), waiting.all(), cancelled.all()),
+        new HoldBook.Numbers(
+            holds,
+            requests,
+            active.all(),
+            waiting.all(),
+            cancelled.all(),
+            skippedHolds.all(),
+            skippedRequests.all()),
         nextExpiryMs,
         unconfirmed,
         contradictedBy);
@@ -123,7 +135,7 @@ final class HoldLedger {
       }
     }
     int maxActive = maxHolds == 0 ? DEFAULT_MAX_ACTIVE : maxHolds;
-    if (others.size() == HOLDS_PER_SUBJECT || activeBySubject.size() >= maxActive) {
+    if (others.size() >= HOLDS_PER_SUBJECT || activeBySubject.size() >= maxActive) {
       return conflict(
           "There can be %d holds on a subject and %d in all; lift one first"
               .formatted(HOLDS_PER_SUBJECT, maxActive));
@@ -134,10 +146,7 @@ final class HoldLedger {
             .setPlacedBy(intent.getBy())
             .setPlacedAtMs(intent.getAtMs())
             .build();
-    records.put(hold);
-    records.index(Index.HOLDS_BY_SUBJECT, subject, holds, holds);
-    active.add(holds);
-    remember(hold);
+    add(hold);
     events.add(event("hold_placed", hold, intent));
     return Outcome.newBuilder().setNumber(holds);
   }
@@ -177,13 +186,7 @@ final class HoldLedger {
             .setTicket(intent.getTicket())
             .setDueAtMs(RequestTerms.dueAtMs(intent))
             .build();
-    records.put(request);
-    records.index(Index.REQUESTS_BY_SUBJECT, subject, requests, requests);
-    if (!intent.getTicket().isEmpty()) {
-      records.index(Index.REQUESTS_BY_TICKET, intent.getTicket(), requests, requests);
-    }
-    waiting.add(requests);
-    waitingBySubject.put(subject, requests);
+    add(request);
     events.add(
         event("erasure_held", request, intent)
             .putDetails("reason", activeBySubject.get(subject).get(0).getReason()));
@@ -191,7 +194,7 @@ final class HoldLedger {
   }
 
   Outcome.Builder cancel(long number, Intent intent, long revision) {
-    if (number < 1 || number > requests) {
+    if (number < 1 || number > requests || skippedRequests.contains(number)) {
       return conflict("No request has this id");
     }
     HeldRequest request = records.request(number);
@@ -199,19 +202,24 @@ final class HoldLedger {
       return conflict(HoldBook.TOO_LATE_TO_CANCEL);
     }
     if (waiting.contains(number)) {
-      records.put(
+      withdraw(
           request.toBuilder()
               .setCancelledBy(intent.getBy())
               .setCancelledAtMs(intent.getAtMs())
-              .setCancelledRevision(revision)
-              .build());
-      waiting.remove(number);
-      cancelled.add(number);
-      waitingBySubject.remove(request.getSubject());
-      cancellations.put(request.getSubject(), revision);
+              .build(),
+          revision);
       events.add(event("erasure_cancelled", request, intent));
     }
     return Outcome.newBuilder().setNumber(number);
+  }
+
+  /** Replaces a waiting request with its cancelled form. */
+  void withdraw(HeldRequest request, long revision) {
+    records.put(request.toBuilder().setCancelledRevision(revision).build());
+    waiting.remove(request.getNumber());
+    cancelled.add(request.getNumber());
+    waitingBySubject.remove(request.getSubject());
+    cancellations.put(request.getSubject(), revision);
   }
 
   /**
@@ -225,20 +233,36 @@ final class HoldLedger {
 
   /**
    * After a recovery a request may have been cancelled, or a hold added, in commands that are lost.
-   * So nobody is erased until an operator has confirmed the holds, and no hold that a request waits
-   * for ends by itself.
+   * So nobody is erased until an operator has confirmed the holds, and no lost id is used again.
+   *
+   * @param number above any that the lost state can have given out
    */
-  void recovered(Intent intent) {
+  void recovered(long number) {
     unconfirmed = true;
     contradictedBy = "";
-    for (Hold hold : List.copyOf(expiring)) {
-      if (waitingBySubject.containsKey(hold.getSubject())) {
-        Hold lasting = hold.toBuilder().clearExpiresAtMs().build();
-        forget(hold);
-        remember(lasting);
-        records.put(lasting);
-        events.add(event("hold_expiry_removed", hold, intent));
-      }
+    skippedHolds.addAll(Positions.range(holds + 1, number));
+    skippedRequests.addAll(Positions.range(requests + 1, number));
+    holds = number;
+    requests = number;
+  }
+
+  /** Takes in a hold that a recovery found elsewhere, under its own number if that is free. */
+  void adopt(Hold found, Intent intent) {
+    long number = skippedHolds.take(found.getNumber()) ? found.getNumber() : ++holds;
+    Hold hold = found.toBuilder().setNumber(number).build();
+    add(hold);
+    if (active.contains(number)) {
+      events.add(event("hold_recovered", hold, intent));
+    }
+  }
+
+  /** The same for a request. If it waits, its subject must be held and have no other that waits. */
+  void adopt(HeldRequest found, Intent intent) {
+    long number = skippedRequests.take(found.getNumber()) ? found.getNumber() : ++requests;
+    HeldRequest request = found.toBuilder().setNumber(number).build();
+    add(request);
+    if (waiting.contains(number)) {
+      events.add(event("request_recovered", request, intent));
     }
   }
 
@@ -311,6 +335,32 @@ final class HoldLedger {
     if (number != null) {
       records.put(records.request(number).toBuilder().setErasureId(position).build());
       waiting.remove(number);
+    }
+  }
+
+  private void add(Hold hold) {
+    long number = hold.getNumber();
+    records.put(hold);
+    records.index(Index.HOLDS_BY_SUBJECT, hold.getSubject(), number, number);
+    if (hold.getEndedAtMs() == 0) {
+      active.add(number);
+      remember(hold);
+    }
+  }
+
+  private void add(HeldRequest request) {
+    long number = request.getNumber();
+    records.put(request);
+    records.index(Index.REQUESTS_BY_SUBJECT, request.getSubject(), number, number);
+    if (!request.getTicket().isEmpty()) {
+      records.index(Index.REQUESTS_BY_TICKET, request.getTicket(), number, number);
+    }
+    if (request.getCancelledAtMs() != 0) {
+      cancelled.add(number);
+      cancellations.put(request.getSubject(), request.getCancelledRevision());
+    } else if (request.getErasureId() == 0) {
+      waiting.add(number);
+      waitingBySubject.put(request.getSubject(), number);
     }
   }
 

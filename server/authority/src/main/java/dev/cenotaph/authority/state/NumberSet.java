@@ -28,6 +28,17 @@ final class NumberSet {
     added.add(number);
   }
 
+  void addAll(Positions numbers) {
+    merged = all().plus(numbers);
+  }
+
+  /** Removes a number, and says whether it was there. */
+  boolean take(long number) {
+    boolean there = contains(number);
+    remove(number);
+    return there;
+  }
+
   void remove(long number) {
     added.remove(number);
     removed.add(number);

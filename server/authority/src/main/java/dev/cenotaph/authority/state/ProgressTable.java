@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Parser;
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.storage.Table;
@@ -45,6 +46,16 @@ final class ProgressTable {
   /** Records the intent behind every entry since the last intent, through {@code last}. */
   void putIntent(long last, Intent intent) {
     table.put(key(INTENT, 0, last), intent.toByteArray());
+  }
+
+  /** Gives entries that are already in the log another intent. */
+  void replaceIntents(Requester known) {
+    if (known.getFirst() > 1) {
+      putIntent(known.getFirst() - 1, intent(known.getFirst() - 1));
+    }
+    List<Long> ends = new ArrayList<>(List.of(known.getLast()));
+    scan(INTENT, 0, known.getFirst(), (end, old) -> end < known.getLast() && ends.add(end));
+    ends.forEach(end -> putIntent(end, known.getIntent()));
   }
 
   Intent intent(long position) {

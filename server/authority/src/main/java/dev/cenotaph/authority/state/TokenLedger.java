@@ -64,6 +64,11 @@ final class TokenLedger {
     tokenList = next.build();
   }
 
+  /** Takes in tokens that a recovery found elsewhere, as they are. */
+  void adopt(List<Token> tokens, long revision) {
+    tokenList = tokenList.toBuilder().setVersion(revision).addAllTokens(tokens).build();
+  }
+
   /** Revoking a token again changes nothing. */
   Outcome.Builder revoke(TokenChange change, Intent intent, long revision) {
     List<Token> live = known(change).filter(token -> token.getRevokedIn() == 0).toList();

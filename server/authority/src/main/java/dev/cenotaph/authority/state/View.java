@@ -155,6 +155,11 @@ public final class View {
     return acts;
   }
 
+  /** The whole intents of consecutive entries, which must all exist. */
+  public List<Intent> intents(long after, int count) {
+    return completion.records().intents(after + 1, count);
+  }
+
   public SubjectState subject(String subject) {
     return subjectAt(subject, Generations.FIRST + positions(subject).length);
   }

@@ -38,7 +38,8 @@ class CrashedLogTest {
       tear(cluster.disk(1), "in two");
 
       ListMachine recovered = new ListMachine();
-      new StoppedGroup(cluster.backUp(1).resolve("raft"), Replication.FENCE).replay(recovered);
+      new StoppedGroup(cluster.backUp(1).resolve("raft"), Replication.FENCE)
+          .replay(recovered, () -> {});
       assertThat(recovered.commands()).containsOnly("first");
 
       cluster.start(1);

@@ -4,11 +4,8 @@ import dev.cenotaph.authority.recovery.AuthorityRecovery;
 import dev.cenotaph.authority.recovery.RecoveryRefusedException;
 import dev.cenotaph.authority.recovery.Report;
 import dev.cenotaph.cli.remote.Failure;
-import dev.cenotaph.http.SavedTokens;
 import dev.cenotaph.launcher.LocalCluster;
-import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +43,7 @@ public class RecoverCommand extends NodeCommand {
     LocalCluster cluster = withNodeStopped();
     NodeConfig config = cluster.layout().config(node);
     var order =
-        new AuthorityRecovery.Order(operator(config), backup, options.lost, options.overruled);
+        new AuthorityRecovery.Order(token(clusterFile()), backup, options.lost, options.overruled);
     try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
       Report report = recovery.prepare();
       remarks().println(report.summary());
@@ -65,17 +62,5 @@ public class RecoverCommand extends NodeCommand {
     } catch (RecoveryRefusedException e) {
       throw new Failure(Failure.Kind.REFUSED, e.getMessage());
     }
-  }
-
-  /**
-   * The operator's name for the audit log. It is looked up locally, because no node is serving that
-   * could check the token.
-   */
-  final String operator(NodeConfig config) {
-    return SavedTokens.load(config)
-        .authenticate("Bearer " + token(clusterFile()))
-        .filter(grant -> grant.role() == Role.OPERATOR)
-        .map(Grant::name)
-        .orElseThrow(() -> new Failure(Failure.Kind.REFUSED, "This needs an operator's token"));
   }
 }

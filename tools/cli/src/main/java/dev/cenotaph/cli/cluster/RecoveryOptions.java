@@ -18,7 +18,7 @@ final class RecoveryOptions {
       split = ",",
       paramLabel = "NODE",
       description =
-          "A node, or \"backup\", whose fence log disagrees and is not to be followed. Subjects that only it erased are erased anew. This is audited.")
+          "A node, or \"backup\", whose fence log disagrees and is not to be followed. Subjects that only it erased are erased anew, unless they are held. This is audited.")
   SortedSet<String> overruled = new TreeSet<>();
 
   @Option(names = "--yes", description = "Do not ask before the authority's state is replaced.")

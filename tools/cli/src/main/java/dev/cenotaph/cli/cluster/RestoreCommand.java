@@ -3,8 +3,11 @@ package dev.cenotaph.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.http.SavedTokens;
 import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
@@ -80,5 +83,17 @@ public final class RestoreCommand extends RecoverCommand {
                     "No primary showed that it has this replica's rows, so they are kept in "
                         + aside
                         + "."));
+  }
+
+  /**
+   * The operator's name for the audit log. It is looked up locally, because no node is serving that
+   * could check the token.
+   */
+  private String operator(NodeConfig config) {
+    return SavedTokens.load(config)
+        .authenticate("Bearer " + token(clusterFile()))
+        .filter(grant -> grant.role() == Role.OPERATOR)
+        .map(Grant::name)
+        .orElseThrow(() -> new Failure(Failure.Kind.REFUSED, "This needs an operator's token"));
   }
 }

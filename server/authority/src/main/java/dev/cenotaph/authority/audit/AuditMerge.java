@@ -1,0 +1,65 @@
+package dev.cenotaph.authority.audit;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.authority.audit.v1.Acknowledgement;
+import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+
+/**
+ * Appends to one stopped copy of the audit log what only another has. Entries carry their own ids,
+ * so each is stored once however often this is done.
+ */
+public record AuditMerge(AuditState into, AuditState from) {
+  private static final int PAGE = 4096;
+
+  public void refusals() {
+    if (into.hasRefusalsOf(from)) {
+      return;
+    }
+    for (long after = 0; after < from.lastPosition(); after += PAGE) {
+      List<RefusalBatch.Builder> runs = new ArrayList<>();
+      for (AuditEvent event : from.read("", after, PAGE)) {
+        if (runs.isEmpty() || !continues(runs.get(runs.size() - 1), event)) {
+          runs.add(
+              RefusalBatch.newBuilder()
+                  .setNode(event.node())
+                  .setStore(event.store())
+                  .setBootId(event.bootId()));
+        }
+        runs.get(runs.size() - 1).addRefusals(event.refusal());
+      }
+      into.apply(AuditCommands.encode(Lists.transform(runs, RefusalBatch.Builder::build)));
+    }
+  }
+
+  public void actions(Predicate<StoredAction> wanted) {
+    for (long after = 0; after < from.notes().lastAction(); after += PAGE) {
+      Note.Builder note = Note.newBuilder();
+      note.getActionsBuilder()
+          .addAllActions(
+              from.notes().actions("", after, PAGE).values().stream().filter(wanted).toList());
+      into.apply(AuditCommands.encode(note.build()));
+    }
+  }
+
+  /** Only for copies whose fence logs agree, because these go by position. */
+  public void acknowledgements() {
+    SortedMap<Long, Acknowledgement> page = from.notes().acknowledgements(0, PAGE);
+    for (; !page.isEmpty(); page = from.notes().acknowledgements(page.lastKey(), PAGE)) {
+      Note.Builder note = Note.newBuilder();
+      note.getAcknowledgementsBuilder().addAllMarks(page.values());
+      into.apply(AuditCommands.encode(note.build()));
+    }
+  }
+
+  private static boolean continues(RefusalBatch.Builder run, AuditEvent event) {
+    return run.getBootId() == event.bootId()
+        && run.getNode().equals(event.node())
+        && run.getStore().equals(event.store());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.cenotaph.authority.recovery;
+
+import static java.util.Comparator.comparing;
+
+import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.state.ControlView;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Mark;
+import java.util.List;
+
+/**
+ * How the surviving disks and the backup relate to each other. One may continue another. It may
+ * have replaced the other's last entries in a later Raft term. Or the two may have forked, because
+ * disks were put back or recovered, and then each holds commands that were acknowledged.
+ *
+ * @param stores the store nodes' copies of the fence log
+ * @param witnessed their marks. Stores are given only what was committed.
+ */
+record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> witnessed) {
+  /** The latest first, without those that end in entries which Raft discarded. */
+  List<Image> standing() {
+    return images.stream()
+        .filter(image -> images.stream().noneMatch(other -> replaced(image, other)))
+        .sorted(comparing(Image::fenceEnd).reversed())
+        .toList();
+  }
+
+  /** Whether a state has applied every command that another has. */
+  static boolean continues(View later, View earlier) {
+    Mark mark = earlier.controls().saved().getMark();
+    // Neither 0.1.0 nor a recovery makes marks.
+    return (mark.getId() == 0 || later.controls().applied(mark))
+        && earlier.revision() <= later.revision()
+        && earlier.head().equals(later.headAt(earlier.position()))
+        && sameEvent(earlier, later, earlier.controls().saved().getEvents());
+  }
+
+  /** Whether a store has seen a command that was committed in place of one of this image's. */
+  boolean putBack(Image image) {
+    ControlView controls = image.view().controls();
+    long last = controls.saved().getMark().getNumber();
+    return controls.holds().rollback().isPresent()
+        || witnessed.stream().anyMatch(m -> m.getNumber() <= last && !controls.remembers(m));
+  }
+
+  /**
+   * The leader of a later term holds all that was ever committed, so what it lacks never was. The
+   * rest of the image is in the other too. Disks that were put back use terms again, so any sign of
+   * a commit outweighs this.
+   */
+  private boolean replaced(Image image, Image other) {
+    return other.lastTermIn(image.era()) > image.fenceEnd().term()
+        && !continues(other.view(), image.view())
+        && !putBack(other)
+        && !committedBeyond(image, other);
+  }
+
+  private boolean committedBeyond(Image image, Image other) {
+    long shared = image.sharedWith(other);
+    return !continues(other.view(), image.committed())
+        || witnessed.stream().anyMatch(mark -> applied(image, mark) && !applied(other, mark))
+        || stores.stream().anyMatch(store -> store.sharedWith(image) > shared)
+        || auditedBeyond(image.view(), other.view());
+  }
+
+  /** An operator's change is audited after it is committed, and before it is acknowledged. */
+  private boolean auditedBeyond(View view, View other) {
+    for (long n = view.controls().saved().getEvents(); !sameEvent(view, other, n); n--) {
+      Action action = Action.of(event(view, n).get(0));
+      if (n <= view.controls().saved().getAudited()
+          || images.stream().anyMatch(image -> image.trail().notes().has(action))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean applied(Image image, Mark mark) {
+    return mark.getId() != 0 && image.view().controls().applied(mark);
+  }
+
+  private static boolean sameEvent(View one, View other, long number) {
+    return event(one, number).equals(event(other, number));
+  }
+
+  private static List<Event> event(View view, long number) {
+    return view.controls().events(Positions.range(number, number));
+  }
+}

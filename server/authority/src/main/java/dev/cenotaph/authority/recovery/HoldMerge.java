@@ -1,0 +1,262 @@
+package dev.cenotaph.authority.recovery;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.RequestTerms;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Salvage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Brings together the holds and held requests of histories that have forked. Where they disagree,
+ * the subject is not erased: a hold stands if any has it in force, and a request does not if any
+ * has cancelled it. Only a tombstone in the fence log that is followed ends a hold.
+ */
+final class HoldMerge {
+  /** A hold in force, or a request that waits, protects or is aimed at one generation. */
+  private record Found<T>(T record, long generation, Image in) {}
+
+  /** Two histories may give one number to different things, and a recovery may renumber one. */
+  private record Identity(String subject, String text, String by, long atMs) {
+    static Identity of(Hold hold) {
+      return new Identity(
+          hold.getSubject(), hold.getReason(), hold.getPlacedBy(), hold.getPlacedAtMs());
+    }
+
+    static Identity of(HeldRequest request) {
+      return new Identity(
+          request.getSubject(), request.getTicket(), request.getBy(), request.getAtMs());
+    }
+  }
+
+  private final Image state;
+  private final List<Image> others;
+  private final List<String> notes;
+  private final ListMultimap<String, Found<Hold>> inForce = ArrayListMultimap.create();
+  private final ListMultimap<String, HeldRequest> cancelled = ArrayListMultimap.create();
+  private final List<Found<HeldRequest>> waiting = new ArrayList<>();
+
+  /**
+   * Reads the images, none of which may have been changed yet.
+   *
+   * @param notes is given a line for each thing that the operator should check
+   */
+  HoldMerge(Image state, List<Image> others, List<String> notes) {
+    this.state = state;
+    this.others = others;
+    this.notes = notes;
+    read(state);
+    others.forEach(this::read);
+  }
+
+  private void read(Image image) {
+    View view = image.view();
+    HoldBook book = book(image);
+    for (long number : book.numbers().active().stream().toArray()) {
+      Hold hold = book.hold(number).orElseThrow();
+      inForce.put(hold.getSubject(), new Found<>(hold, generation(view, hold.getSubject()), image));
+    }
+    for (HeldRequest request : requests(image).toList()) {
+      if (request.getCancelledAtMs() != 0) {
+        cancelled.put(request.getSubject(), request);
+      } else if (request.getErasureId() == 0) {
+        waiting.add(new Found<>(request, generation(view, request.getSubject()), image));
+      }
+    }
+  }
+
+  /** Whether any history has a hold in force on this generation of a subject. */
+  boolean protects(String subject, long generation) {
+    return inForce.get(subject).stream().anyMatch(hold -> hold.generation == generation);
+  }
+
+  /**
+   * The erasures that a history made in ignorance of another's hold. Those that a store holds are
+   * under way or done, and nothing can take them back.
+   *
+   * @param delivered how much of the followed log the stores hold
+   */
+  List<String> disputes(List<Image> followed, long delivered) {
+    List<String> disputes = new ArrayList<>();
+    for (Found<Hold> hold : inForce.values()) {
+      String subject = hold.record.getSubject();
+      for (Image image : followed) {
+        if (tombstone(image.view(), subject, hold.generation)
+                .filter(at -> at > delivered)
+                .isPresent()
+            && !hasEnded(image, hold.record)) {
+          disputes.add(
+              "%s has a legal hold on %s, whom %s erased without knowing of it; with --overrule %3$s that erasure waits for the hold"
+                  .formatted(hold.in.name(), subject, image.name()));
+        }
+      }
+    }
+    return disputes;
+  }
+
+  /** For once the state has all its fences, and has begun the new era. */
+  void salvage() {
+    salvageHolds();
+    salvageRequests();
+  }
+
+  /** Has an erasure that a hold kept out of the log wait for that hold. */
+  void defer(String subject, Intent asked) {
+    HeldRequest request =
+        HeldRequest.newBuilder()
+            .setSubject(subject)
+            .setBy(asked.getBy())
+            .setAtMs(asked.getAtMs())
+            .setTicket(asked.getTicket())
+            .setDueAtMs(RequestTerms.dueAtMs(asked))
+            .build();
+    if (!waits(subject)) {
+      state.salvage(Salvage.newBuilder().addRequests(request));
+    }
+    notes.add("An overruled copy erased %s, who is held. That erasure waits.".formatted(subject));
+  }
+
+  private void salvageHolds() {
+    Set<Identity> known = holds(state).map(Identity::of).collect(toSet());
+    Set<Identity> active = new HashSet<>();
+    Salvage.Builder found = Salvage.newBuilder();
+    // The state's own come first for each subject.
+    inForce.values().stream()
+        .filter(hold -> active.add(Identity.of(hold.record)))
+        .forEach(hold -> keep(hold, known.add(Identity.of(hold.record)), found));
+    others.stream()
+        .flatMap(HoldMerge::holds)
+        .filter(hold -> known.add(Identity.of(hold)))
+        .map(hold -> hold.toBuilder().clearStartedErasure())
+        .forEach(found::addHolds);
+    state.salvage(found);
+  }
+
+  private void keep(Found<Hold> found, boolean isNew, Salvage.Builder salvage) {
+    Hold hold = found.record;
+    String which =
+        "%s's hold %d on %s".formatted(found.in.name(), hold.getNumber(), hold.getSubject());
+    Optional<String> endedIn =
+        Stream.concat(others.stream(), Stream.of(state))
+            .filter(image -> !image.equals(found.in) && hasEnded(image, hold))
+            .map(Image::name)
+            .findFirst();
+    if (generation(state.view(), hold.getSubject()) > found.generation) {
+      notes.add(which + " has ended, because the subject has been erased since.");
+      if (isNew) {
+        salvage.addHolds(
+            hold.toBuilder().setEndedBy(Merge.UNKNOWN).setEndedAtMs(System.currentTimeMillis()));
+      }
+      return;
+    }
+    if (endedIn.isPresent()) {
+      notes.add("%s is in force, though it had ended in %s.".formatted(which, endedIn.get()));
+    } else if (isNew) {
+      notes.add(which + " is in force again.");
+    }
+    if (!found.in.equals(state)) {
+      salvage.addHolds(hold);
+    }
+  }
+
+  private void salvageRequests() {
+    Set<Identity> known = requests(state).map(Identity::of).collect(toSet());
+    Salvage.Builder found = Salvage.newBuilder();
+    Set<String> waitedFor = new HashSet<>();
+    for (Found<HeldRequest> each : waiting) {
+      HeldRequest request = each.record;
+      String subject = request.getSubject();
+      boolean own = each.in.equals(state);
+      Optional<Long> started = tombstone(state.view(), subject, each.generation);
+      Optional<HeldRequest> withdrawn = withdrawn(request);
+      if (own ? started.isPresent() : !known.add(Identity.of(request))) {
+        continue;
+      }
+      if (withdrawn.isPresent()) {
+        if (own) {
+          found.addCancellations(withdrawn.get());
+        } else {
+          found.addRequests(withdrawn.get());
+        }
+        notes.add("The request to erase %s had been cancelled, and is again.".formatted(subject));
+      } else if (started.isPresent()) {
+        found.addRequests(request.toBuilder().setErasureId(started.get()));
+      } else if (waitedFor.add(subject) && !own) {
+        found.addRequests(request);
+        notes.add("%s's request to erase %s waits again.".formatted(each.in.name(), subject));
+      }
+    }
+    cancelled.values().stream()
+        .filter(request -> known.add(Identity.of(request)))
+        .forEach(found::addRequests);
+    state.salvage(found);
+  }
+
+  /** The request as cancelled, if any history cancelled it, or a later one for its subject. */
+  private Optional<HeldRequest> withdrawn(HeldRequest request) {
+    return cancelled.get(request.getSubject()).stream()
+        .filter(
+            old ->
+                Identity.of(old).equals(Identity.of(request))
+                    || old.getCancelledAtMs() > request.getAtMs())
+        .findFirst()
+        .map(
+            old ->
+                request.toBuilder()
+                    .setCancelledBy(old.getCancelledBy())
+                    .setCancelledAtMs(old.getCancelledAtMs())
+                    .build());
+  }
+
+  private boolean waits(String subject) {
+    return !book(state).requestsOf(subject).intersect(book(state).numbers().waiting()).isEmpty();
+  }
+
+  private static boolean hasEnded(Image image, Hold hold) {
+    HoldBook book = book(image);
+    List<Hold> same =
+        book.holdsOf(hold.getSubject()).stream()
+            .mapToObj(number -> book.hold(number).orElseThrow())
+            .filter(other -> Identity.of(other).equals(Identity.of(hold)))
+            .toList();
+    return !same.isEmpty() && same.stream().allMatch(other -> other.getEndedAtMs() != 0);
+  }
+
+  /** The position of the erasure that ended a generation. */
+  private static Optional<Long> tombstone(View view, String subject, long generation) {
+    return view.history(subject).stream()
+        .filter(act -> act.generation() == generation + 1)
+        .map(Act::position)
+        .findFirst();
+  }
+
+  private static long generation(View view, String subject) {
+    return view.subject(subject).getGeneration();
+  }
+
+  private static Stream<Hold> holds(Image image) {
+    HoldBook book = book(image);
+    return book.numbers().allHolds().stream().mapToObj(n -> book.hold(n).orElseThrow());
+  }
+
+  private static Stream<HeldRequest> requests(Image image) {
+    HoldBook book = book(image);
+    return book.numbers().allRequests().stream().mapToObj(n -> book.request(n).orElseThrow());
+  }
+
+  private static HoldBook book(Image image) {
+    return image.view().controls().holds();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.cenotaph.authority.recovery;
+
+import static java.util.Comparator.comparing;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Recover;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Makes one state of all the sources. It starts from the latest disk or backup, and adds each
+ * fence, requester, hold, request and audit event that only another has.
+ */
+final class Rebuild {
+  private final Histories histories;
+  private final Set<String> overruled;
+  private final List<Image> standing;
+  private final List<String> notes = new ArrayList<>();
+  private final Image state;
+
+  /** The standing images that no other continues, apart from the state. */
+  private final List<Image> forks;
+
+  /** {@code empty} gives an image with nothing in it, for when no other may be followed. */
+  Rebuild(Histories histories, Set<String> overruled, Supplier<Image> empty) {
+    this.histories = histories;
+    this.overruled = overruled;
+    standing = histories.standing();
+    List<Image> latest = new ArrayList<>();
+    for (Image image : standing) {
+      if (latest.stream().noneMatch(later -> supersedes(later, image))) {
+        latest.add(image);
+      }
+    }
+    state =
+        latest.stream()
+            .filter(this::followed)
+            .max(
+                comparing(Image::era)
+                    .thenComparing(image -> !histories.putBack(image))
+                    .thenComparing(Image::fenceEnd))
+            .orElseGet(empty);
+    forks = latest.stream().filter(image -> !image.equals(state)).toList();
+    histories.images().stream()
+        .filter(image -> !standing.contains(image))
+        .forEach(
+            image ->
+                notes.add(
+                    image.name() + " ends in commands that Raft discarded. They are left out."));
+  }
+
+  /** The working copy that becomes the authority's state. */
+  Image state() {
+    return state;
+  }
+
+  /** The images whose commands count. */
+  List<Image> standing() {
+    return standing;
+  }
+
+  /** What the operator should check, a line each. */
+  List<String> notes() {
+    return notes;
+  }
+
+  /** Merges the fences and holds, begins the new era, and gives the longest fence log. */
+  Chain merge(Recover.Builder recover, String by) {
+    List<Chain> copies =
+        ImmutableList.copyOf(Iterables.concat(List.of(state), standing, histories.stores()));
+    Chain longest = Merge.longest(copies.stream().filter(this::followed).distinct().toList());
+    List<Image> followed = standing.stream().filter(this::followed).toList();
+    HoldMerge holds = new HoldMerge(state, forks, notes);
+    long delivered =
+        histories.stores().stream().filter(this::followed).mapToLong(Chain::length).max().orElse(0);
+    RecoveryRefusedException.throwIfAny(holds.disputes(followed, delivered));
+
+    Merge.extend(state, longest);
+    followed.forEach(image -> Merge.takeRequesters(state, image));
+    Map<String, Intent> deferred = new LinkedHashMap<>();
+    // The images come first, since they know who asked.
+    Maps.toMap(Iterables.filter(copies, copy -> !followed(copy)), state::sharedWith)
+        .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
+    state.apply(
+        Change.newBuilder().setBy(by).setRecover(recover.setLastTerm(state.fenceEnd().term())));
+    holds.salvage();
+    deferred.forEach(holds::defer);
+    return longest;
+  }
+
+  /**
+   * Gives the image whose audit trail now holds every other's events. Its checkpoints are the ones
+   * that stay, so it is one whose signed lines the merged state still shows, if there is one.
+   */
+  Image mergeAuditTrails() {
+    List<Image> candidates = new ArrayList<>(List.of(state));
+    histories.images().stream().filter(this::followed).forEach(candidates::add);
+    Image audit =
+        Collections.max(
+            candidates,
+            comparing((Image image) -> image.signedWhatIsIn(state)).thenComparing(Image::auditEnd));
+    for (Image other : histories.images()) {
+      if (!other.equals(audit)) {
+        audit.takeAuditTrail(other, followed(other));
+      }
+    }
+    forks.forEach(audit::takeEvents);
+    audit.takeEvents(state);
+    return audit;
+  }
+
+  private boolean supersedes(Image later, Image earlier) {
+    return (followed(later) || !followed(earlier))
+        && Histories.continues(later.view(), earlier.view());
+  }
+
+  private boolean followed(Chain copy) {
+    return !overruled.contains(copy.name());
+  }
+}

@@ -1,0 +1,241 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.audit.AuditEvent;
+import dev.cenotaph.authority.audit.AuditState;
+import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.authority.recovery.Survivors.Result;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Recovers from an old backup, a lagging disk, a deposed leader's disk, disks that were put back
+ * and used, a store, and an earlier recovery of some of those, in any mix and order. The property
+ * {@code recovery.seeds} runs more seeds.
+ */
+class RandomSourcesTest {
+  private static final List<String> SUBJECTS = List.of("ann", "bo", "cy", "di");
+  private static final String FORK = "fork";
+  private static final String DEPOSED = "deposed";
+
+  private final Map<String, Timeline> sources = new LinkedHashMap<>();
+  private final Set<String> events = new HashSet<>();
+  private Timeline trunk;
+  private Timeline store;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    trunk = new Timeline(dir);
+    store = trunk.copy();
+  }
+
+  @AfterEach
+  void close() {
+    trunk.close();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("recovery.seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepsAllThatWasAcknowledgedAndErasesNobodyWhoIsHeld(long seed, @TempDir Path dir)
+      throws IOException {
+    Random random = new Random(seed);
+    live(random);
+    List<String> names = new ArrayList<>(sources.keySet());
+    Collections.shuffle(names, random);
+    try (Survivors found = new Survivors(dir)) {
+      found.store("ledger-0", store);
+      Result earlier = null;
+      if (random.nextInt(3) == 0) {
+        earlier =
+            recover(
+                found, names.contains(Images.BACKUP) ? List.of(Images.BACKUP) : List.of(), null);
+      }
+      if (trunkErasedWhomTheForkHolds()) {
+        Result first = earlier;
+        assertThatThrownBy(() -> recover(found, names, first))
+            .hasMessageContaining("fork has a legal hold");
+        return;
+      }
+      Result result = recover(found, names, earlier);
+
+      checkFences(result.state().view());
+      checkHolds(result.state().view(), earlier == null);
+      assertThat(events(result.audit().trail())).doesNotHaveDuplicates().containsAll(events);
+      assertThat(result.audit().trail().notes().actions("", 0, 9999).values())
+          .noneMatch(action -> action.getBy().equals(Timeline.GHOST));
+
+      // Running it again, with the sources in another order, changes nothing.
+      Collections.reverse(names);
+      Result again = recover(found, names, result);
+      assertThat(outline(again.state().view())).isEqualTo(outline(result.state().view()));
+    }
+  }
+
+  private void live(Random random) {
+    List<String> moments =
+        new ArrayList<>(List.of(Images.BACKUP, "behind", DEPOSED, FORK, "store"));
+    Collections.shuffle(moments, random);
+    for (String moment : moments) {
+      act(trunk, random);
+      if (moment.equals("store")) {
+        store = trunk.copy();
+      } else if (random.nextInt(3) > 0) {
+        sources.put(
+            moment,
+            switch (moment) {
+              case DEPOSED -> act(trunk.deposed(), random);
+              // An acknowledged hold is what tells its commands from discarded ones.
+              case FORK -> act(trunk.copy().elect(), random).hold("fork's own");
+              default -> trunk.copy();
+            });
+      }
+    }
+    sources.put("newest", act(trunk, random).hold("trunk's own"));
+  }
+
+  private static Timeline act(Timeline history, Random random) {
+    for (int steps = 1 + random.nextInt(7); steps > 0; steps--) {
+      String subject = SUBJECTS.get(random.nextInt(SUBJECTS.size()));
+      switch (random.nextInt(8)) {
+        case 0, 1 -> history.erase(subject);
+        case 2 -> history.reopen(subject);
+        case 3, 4 -> history.hold(subject);
+        case 5 -> history.lift(subject);
+        case 6 -> history.cancel(subject);
+        default -> history.refuse(subject);
+      }
+    }
+    return history;
+  }
+
+  /** Overrules the fork, whose fences may disagree with the others. */
+  private Result recover(Survivors found, List<String> names, @Nullable Result earlier)
+      throws IOException {
+    if (earlier != null) {
+      found.disk("recovered", earlier);
+    }
+    for (String name : names) {
+      found.disk(name, sources.get(name));
+    }
+    found.images.forEach(image -> events(image.trail()).forEach(events::add));
+    return found.recover(FORK);
+  }
+
+  /** Without knowing of the hold, and before any store has heard of it. */
+  private boolean trunkErasedWhomTheForkHolds() {
+    Timeline fork = sources.getOrDefault(FORK, trunk);
+    return trunk.view().acts(store.view().position(), 999).stream()
+        .filter(act -> act.generation() == generation(fork.view(), act.subject()) + 1)
+        .flatMap(act -> fork.holds().activeOn(act.subject()).stream())
+        .anyMatch(
+            hold ->
+                trunk
+                    .holds()
+                    .hold(hold.getNumber())
+                    .filter(same -> same.getReason().equals(hold.getReason()))
+                    .isEmpty());
+  }
+
+  private void checkFences(View result) {
+    List<Act> trunkActs = trunk.view().acts(0, 999);
+    assertThat(result.acts(0, trunkActs.size())).isEqualTo(trunkActs);
+    assertThat(result.acts(0, 999)).noneMatch(act -> act.by().equals(Timeline.GHOST));
+    for (String subject : SUBJECTS) {
+      long highest = tips().mapToLong(tip -> generation(tip.view(), subject)).max().orElseThrow();
+      if (generation(result, subject) != highest) {
+        assertThat(generation(result, subject)).isLessThan(highest);
+        assertThat(result.controls().holds().activeOn(subject)).isNotEmpty();
+        assertThat(waits(result, subject)).as("the erasure of %s waits", subject).isTrue();
+      }
+    }
+  }
+
+  private void checkHolds(View result, boolean firstRecovery) {
+    for (String subject : SUBJECTS) {
+      List<String> kept = reasons(result, subject);
+      List<String> owed =
+          tips()
+              .filter(tip -> generation(tip.view(), subject) >= generation(trunk.view(), subject))
+              .flatMap(tip -> reasons(tip.view(), subject).stream())
+              .toList();
+      assertThat(kept).doesNotHaveDuplicates().containsAll(owed);
+      if (firstRecovery) {
+        assertThat(kept).as("no lifted hold returns").isSubsetOf(owed);
+      }
+      if (waits(result, subject)) {
+        assertThat(kept).isNotEmpty();
+      }
+    }
+    tips()
+        .flatMap(tip -> requests(tip.view()))
+        .filter(request -> request.getCancelledAtMs() != 0)
+        .forEach(
+            cancelled ->
+                assertThat(requests(result).filter(r -> r.getAtMs() == cancelled.getAtMs()))
+                    .singleElement()
+                    .matches(same -> same.getCancelledAtMs() != 0 || same.getErasureId() != 0));
+  }
+
+  /** The two histories that every other source is part of, but for what was discarded. */
+  private Stream<Timeline> tips() {
+    return Stream.concat(Stream.of(trunk), Stream.ofNullable(sources.get(FORK)));
+  }
+
+  private static List<?> outline(View view) {
+    return SUBJECTS.stream()
+        .map(s -> List.of(view.history(s), Set.copyOf(reasons(view, s)), waits(view, s)))
+        .toList();
+  }
+
+  private static List<String> events(AuditState trail) {
+    return Stream.concat(
+            trail.read("", 0, 9999).stream().map(AuditEvent::refusal).map(Object::toString),
+            trail.notes().actions("", 0, 9999).values().stream().map(StoredAction::getId))
+        .toList();
+  }
+
+  private static List<String> reasons(View view, String subject) {
+    return view.controls().holds().activeOn(subject).stream().map(Hold::getReason).toList();
+  }
+
+  private static boolean waits(View view, String subject) {
+    HoldBook book = view.controls().holds();
+    return !book.requestsOf(subject).intersect(book.numbers().waiting()).isEmpty();
+  }
+
+  private static Stream<HeldRequest> requests(View view) {
+    HoldBook book = view.controls().holds();
+    return book.numbers().allRequests().stream().mapToObj(n -> book.request(n).orElseThrow());
+  }
+
+  private static long generation(View view, String subject) {
+    return view.subject(subject).getGeneration();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.recovery.Survivors.Result;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Hold;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a recovery makes of sources that disagree, case by case. */
+class RebuildTest {
+  private Timeline now;
+  private Survivors found;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    now = new Timeline(dir).erase("first");
+    found = new Survivors(dir);
+  }
+
+  @AfterEach
+  void close() {
+    found.close();
+    now.close();
+  }
+
+  @Test
+  void anErasureThatRaftDiscardedIsLeftOutEvenWhenTheRecoveryIsRedone() throws IOException {
+    Timeline leader = now.deposed().erase("ann").erase("bo");
+    now.hold("ann");
+
+    Result first = found.disk("a", leader).disk("b", now).recover();
+    Result second = found.disk("a", leader).disk("b", first).recover();
+
+    for (Result result : new Result[] {first, second}) {
+      assertThat(result.state().length()).isEqualTo(1);
+      assertThat(holds(result).activeOn("ann")).hasSize(1);
+      assertThat(result.notes()).singleElement().asString().contains("a ends in", "discarded");
+    }
+  }
+
+  @Test
+  void aLaterTermOnDisksThatWerePutBackDiscardsNothingThatWasAcknowledged() throws IOException {
+    Timeline putBack = now.copy().elect().hold("bo");
+    now.hold("ann");
+
+    Result result = found.disk("a", putBack).disk("b", now).recover();
+
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
+    assertThat(holds(result).activeOn("bo")).hasSize(1);
+  }
+
+  @Test
+  void aRestoreThatIsRedoneTakesAllThatTheNewerBackupHas() throws IOException {
+    Timeline old = now.copy();
+    now.hold("ann").erase("ann").erase("bo").refuse("bo");
+    Result first = found.store("ledger-0", now).backup(old).recover();
+    assertThat(first.state().withoutRequester()).isEqualTo(1);
+
+    Result second = found.disk("a", first).backup(now).recover();
+
+    assertThat(holds(second).activeOn("ann")).isEqualTo(now.holds().activeOn("ann"));
+    assertThat(holds(second).request(1)).isEqualTo(now.holds().request(1));
+    assertThat(second.state().view().acts(0, 9)).isEqualTo(now.view().acts(0, 9));
+    assertThat(second.audit().trail().read("bo", 0, 9)).hasSize(1);
+  }
+
+  @Test
+  void disksThatWerePutBackAndStartedDoNotOutrankTheBackup() throws IOException {
+    Timeline putBack = now.copy().elect();
+    now.hold("ann");
+    for (int i = 0; i < 5; i++) {
+      putBack.control(Control.newBuilder().setExpire(true));
+    }
+
+    Result result = found.store("ledger-0", now).disk("a", putBack).backup(now).recover();
+
+    assertThat(result.state().name()).isEqualTo("backup");
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
+  }
+
+  @Test
+  void aHoldThatWasLiftedDoesNotReturnFromAnOlderBackup() throws IOException {
+    Timeline old = now.hold("ann").copy();
+
+    Result result = found.backup(old).disk("a", now.lift("ann")).recover();
+
+    assertThat(holds(result).activeOn("ann")).isEmpty();
+  }
+
+  @Test
+  void aRequestThatAnyHistoryCancelledStaysCancelled() throws IOException {
+    Timeline putBack = now.hold("ann").erase("ann").copy().elect().hold("bo");
+
+    Result result = found.disk("a", putBack).backup(now.cancel("ann")).recover();
+
+    assertThat(holds(result).numbers().waiting().isEmpty()).isTrue();
+    assertThat(holds(result).request(1).orElseThrow().getCancelledBy()).isEqualTo("olga");
+  }
+
+  @Test
+  void everySubjectReachesTheOverruledCopysGenerationAndNoneGoesBeyond() throws IOException {
+    Timeline other = now.copy().erase("ann").reopen("ann").erase("cy");
+    other.erase("di").reopen("di").erase("di");
+    now.erase("cy").reopen("cy");
+
+    Result result = found.disk("a", now).store("ledger-0", other).recover("ledger-0");
+
+    assertThat(result.state().view().history("ann")).map(Act::generation).containsExactly(2L, 3L);
+    assertThat(result.state().view().subject("cy").getGeneration()).isEqualTo(3);
+    assertThat(result.state().view().subject("di").getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void anOverruledErasureOfAHeldSubjectWaitsForTheHold() throws IOException {
+    Timeline other = now.copy().erase("ann");
+    now.hold("ann").erase("bo");
+
+    Result result = found.disk("a", now).store("ledger-0", other).recover("ledger-0");
+
+    assertThat(result.state().view().subject("ann").getErased()).isFalse();
+    control(result, Control.newBuilder().setConfirmHolds(true));
+    control(result, Control.newBuilder().setLift(1));
+    assertThat(result.state().view().subject("ann").getErased()).isTrue();
+  }
+
+  @Test
+  void anErasureMadeInIgnoranceOfAHoldIsRefusedUntilItIsOverruled() throws IOException {
+    Timeline putBack = now.copy().erase("ann");
+    now.hold("ann");
+
+    assertThatThrownBy(found.disk("a", putBack).backup(now)::recover)
+        .hasMessageContaining("backup has a legal hold on ann")
+        .hasMessageContaining("--overrule a");
+    Result result = found.disk("a", putBack).backup(now).recover("a");
+
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
+    assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
+  }
+
+  @Test
+  void noIdThatALostStateGaveOutIsUsedAgain() throws IOException {
+    Timeline old = now.hold("ann").copy();
+    now.hold("bo").erase("bo");
+    Result result = found.backup(old).recover();
+
+    control(result, Control.newBuilder().setPlace(Hold.newBuilder().setSubject("cy")));
+    control(result, Control.newBuilder().setLift(2));
+
+    assertThat(holds(result).hold(2)).isEmpty();
+    assertThat(holds(result).request(1)).isEmpty();
+    assertThat(holds(result).activeOn("cy")).hasSize(1);
+    assertThat(holds(result).numbers().allHolds().size()).isEqualTo(2);
+  }
+
+  @Test
+  void aHoldThatARequestWaitsForExpiresOnceTheHoldsAreConfirmed() throws IOException {
+    now.control(
+        Control.newBuilder().setPlace(Hold.newBuilder().setSubject("ann").setExpiresAtMs(1000)));
+    Result result = found.disk("a", now.erase("ann")).recover();
+
+    control(result, Control.newBuilder().setExpire(true));
+    assertThat(result.state().view().subject("ann").getErased()).isFalse();
+    control(result, Control.newBuilder().setConfirmHolds(true));
+    control(result, Control.newBuilder().setExpire(true));
+    assertThat(result.state().view().subject("ann").getErased()).isTrue();
+  }
+
+  private static void control(Result result, Control.Builder control) {
+    result.state().apply(Change.newBuilder().setControl(control));
+  }
+
+  private static HoldBook holds(Result result) {
+    return result.state().view().controls().holds();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.SavedControls;
+import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.FenceCopyReply;
+import dev.cenotaph.protocol.v1.Token;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore on an emptied node, whose configuration is newer than the backup. */
+class SurvivingTokensTest {
+  private static final Grant FIRST = Grant.of("first", Role.OPERATOR, "first's");
+  private static final Grant NOTES = Grant.of("notes-0", Role.NODE, "notes'");
+
+  private static final class Uncalled extends Channel {
+    @Override
+    public <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method, CallOptions options) {
+      throw new AssertionError("Only the survey's answer is needed");
+    }
+
+    @Override
+    public String authority() {
+      return "none";
+    }
+  }
+
+  private Timeline history;
+  private Survivors found;
+  private NodeConfig config;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    history = new Timeline(dir);
+    found = new Survivors(dir);
+    ClusterMap map =
+        new ClusterMap(
+            Timeline.CLUSTER,
+            List.of(new StoreSpec("notes", StoreKind.KEY_VALUE, 1, null)),
+            List.of(
+                new NodeSpec("authority-0", null, 0, "", "a:1", List.of(), dir.toString(), ""),
+                new NodeSpec("notes-0", "notes", 0, "", "notes-host:1", List.of(), "", "")));
+    config =
+        new NodeConfig(1, "authority-0", map, "127.0.0.1", "", List.of(FIRST, NOTES), null, null);
+  }
+
+  @AfterEach
+  void close() {
+    found.close();
+    history.close();
+  }
+
+  @Test
+  void anOperatorsTokenCountsIfADiskOrTheBackupHasItAndNobodyRevokedIt() throws IOException {
+    create("dpo");
+    Token revoked = FIRST.toMessage().toBuilder().setRevokedIn(9).build();
+    SurvivingTokens tokens =
+        new SurvivingTokens(
+            config, found.backup(history).images, storeWith(revoked, operator("made-up")));
+
+    assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
+    for (String secret : List.of("first's", "made-up's", "notes'")) {
+      assertThatThrownBy(() -> tokens.operator(secret)).hasMessageContaining("operator's token");
+    }
+  }
+
+  @Test
+  void aNodeThatJoinedAfterTheBackupKeepsItsTokenAndAddress() throws IOException {
+    Token madeUp = Grant.of("notes-0", Role.NODE, "made up").toMessage();
+    Image state = found.backup(history).images.get(0);
+
+    new SurvivingTokens(config, found.images, storeWith(madeUp)).mergeInto(state);
+
+    SavedControls saved = state.view().controls().saved();
+    assertThat(saved.getTokenList().getTokensList()).containsExactly(NOTES.toMessage());
+    assertThat(saved.getNewcomersOrThrow("notes")).contains("notes-host:1");
+  }
+
+  @Test
+  void aTokenThatOnlyAnotherHistoryMadeIsKept() throws IOException {
+    Image state = found.disk("a", history).images.get(0);
+    create("dpo");
+
+    new SurvivingTokens(config, found.backup(history).images, List.of()).mergeInto(state);
+
+    assertThat(state.view().controls().saved().getTokenList().getTokensList())
+        .map(Token::getName)
+        .containsExactly("dpo");
+  }
+
+  private void create(String name) {
+    history.control(
+        Control.newBuilder().setCreateToken(TokenChange.newBuilder().setToken(operator(name))));
+  }
+
+  private static Token operator(String name) {
+    return Grant.of(name, Role.OPERATOR, name + "'s").toMessage();
+  }
+
+  private List<StoreCopy> storeWith(Token... tokens) {
+    FenceCopyReply.Builder status = FenceCopyReply.newBuilder();
+    status.getTokenListBuilder().setVersion(9).addAllTokens(List.of(tokens));
+    return List.of(new StoreCopy("ledger-0", new Uncalled(), status.build()));
+  }
+}

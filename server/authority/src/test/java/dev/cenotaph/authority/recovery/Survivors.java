@@ -1,0 +1,86 @@
+package dev.cenotaph.authority.recovery;
+
+import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.v1.Mark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Runs recoveries over made-up sources, with no network. */
+final class Survivors implements AutoCloseable {
+  record Result(Image state, Image audit, List<String> notes, long era) {}
+
+  final List<Image> images = new ArrayList<>();
+  final List<Chain> stores = new ArrayList<>();
+  final List<Mark> marks = new ArrayList<>();
+  private final List<Image> opened = new ArrayList<>();
+  private final Path dir;
+  private long era;
+
+  Survivors(Path dir) {
+    this.dir = dir;
+  }
+
+  Survivors disk(String name, Timeline history) throws IOException {
+    Image image = open(name);
+    history.loadInto(image);
+    images.add(image);
+    return this;
+  }
+
+  Survivors backup(Timeline history) throws IOException {
+    return disk(Images.BACKUP, history);
+  }
+
+  /** The disk that a recovery leaves. */
+  Survivors disk(String name, Result earlier) throws IOException {
+    Path raft = Files.createTempDirectory(dir, "raft");
+    LogPosition position = new LogPosition(earlier.era, earlier.era);
+    earlier.state.seedFences(new StoppedGroup(raft, "fence"), position);
+    earlier.audit.seedAudit(new StoppedGroup(raft, "audit"), position);
+    Image image = open(name);
+    image.load(raft);
+    images.add(image);
+    return this;
+  }
+
+  Survivors store(String name, Timeline history) {
+    stores.add(history.store(name));
+    marks.add(history.mark());
+    return this;
+  }
+
+  /** Uses up the disks and the backup, and leaves the stores. */
+  Result recover(String... overruled) {
+    List<Image> sources = List.copyOf(images);
+    images.clear();
+    Rebuild rebuild =
+        new Rebuild(new Histories(sources, stores, marks), Set.of(overruled), this::empty);
+    era += 1L << 40;
+    rebuild.merge(Recover.newBuilder().setRevision(era), "olga");
+    return new Result(rebuild.state(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
+  }
+
+  private Image empty() {
+    Image image = Io.call(() -> open("nothing"));
+    Io.run(() -> image.load(dir.resolve("no-disk")));
+    return image;
+  }
+
+  private Image open(String name) throws IOException {
+    Image image = new Image(name, Files.createTempDirectory(dir, name), Timeline.CLUSTER);
+    opened.add(image);
+    return image;
+  }
+
+  @Override
+  public void close() {
+    opened.forEach(Image::close);
+  }
+}
