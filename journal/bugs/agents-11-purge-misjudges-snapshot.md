@@ -19,7 +19,7 @@ guess breaks a promise. The purge then fails, and asks for the new setting `snap
 
 ## Test
 
-`PurgeTest.aSnapshotIsRewrittenThoughTheServersCountersWereReset` and `aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne`.
+`PurgeTest.aSnapshotIsRewrittenThoughTheServersCountersWereReset` and `aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne`. `evenIfItWasSavedAsTheServerStarted` is expected to fail, for the case below.
 
 ## Cost
 

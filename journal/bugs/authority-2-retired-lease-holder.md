@@ -21,7 +21,7 @@ and ends its engine's lease. An authority node that starts no longer assumes a l
 ## Test
 
 `LeasesTest.aRetiredHolderThatGoesOnAskingDelaysOnlyUntilItsLastLeaseEnds` and `restartedMembersDoNotWaitForAStoreThatWasRetiredLongAgo`,
-and `MirrorTest.aRetiredStoreClosesAtOnceAndAsksNoMore`.
+and `MirrorTest.aRetiredStoreClosesAtOnceAndAsksNoMore`. `theyWaitForOneThatWasRetiredJustBeforeTheTimeOfDayJumped` is expected to fail, for the case below.
 
 ## Cost
 

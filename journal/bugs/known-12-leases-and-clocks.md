@@ -28,7 +28,7 @@ Two cases are left, and no lease can close them.
 
 ## Test
 
-`FrozenClockTest.norDoesAFrozenClockIfTheTimeOfDayGoesOn` and `RollbackTest.aLeaseThatTheClockHasLeftDoesNotReturnWithTheClock`. `FrozenClockTest.aFrozenClockMakesALeaseAcceptIt` shows what is left.
+`FrozenClockTest.norDoesAFrozenClockIfTheTimeOfDayGoesOn` and `RollbackTest.aLeaseThatTheClockHasLeftDoesNotReturnWithTheClock`. `FrozenClockTest.aFrozenClockMakesALeaseAcceptIt` is expected to fail, and shows the first case that is left.
 
 ## Cost
 

@@ -22,7 +22,7 @@ same with the answer lost. Likewise, with the authority away, an event can be no
 
 ## Test
 
-`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`.
+`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`. `RollbackTest.aRefusalThatNoAgentHasTakenOutlivesTheServersData` is expected to fail.
 
 ## Cost
 

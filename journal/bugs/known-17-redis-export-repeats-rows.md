@@ -18,7 +18,7 @@ The agent remembers the last 8,192 keys before each of its newest 256 cursors, a
 
 ## Test
 
-`ListingTest.noKeyIsListedTwiceWhenTheServerShrinksItsTable`.
+`ListingTest.noKeyIsListedTwiceWhenTheServerShrinksItsTable`. `norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages` is expected to fail.
 
 ## Cost
 

@@ -26,6 +26,13 @@
       <artifactId>cenotaph-store</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <!-- testing/mutants/run starts single unit tests with it. -->
     <dependency>
       <groupId>org.junit.platform</groupId>

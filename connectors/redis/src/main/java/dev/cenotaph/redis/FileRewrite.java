@@ -79,7 +79,7 @@ final class FileRewrite implements Purger {
    * CONFIG RESETSTAT zeroes the count of saves. The time of the last one stays, and is the time of
    * the start if there was none. Both times are in whole seconds.
    */
-  private static boolean hasSaved(Properties state) {
+  static boolean hasSaved(Properties state) {
     long startedAtS =
         number(state, "server_time_usec") / 1_000_000 - number(state, "uptime_in_seconds");
     return isSet(state, "rdb_saves") || number(state, "rdb_last_save_time") > startedAtS + 1;

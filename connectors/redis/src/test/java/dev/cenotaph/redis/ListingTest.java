@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
@@ -94,12 +95,36 @@ class ListingTest extends CacheFixture {
     }
   }
 
+  @Test
+  void norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages() throws Exception {
+    String script = "for i = 1, %d do redis.call(%s) end";
+    server.raw(redis -> redis.eval(script.formatted(CROWD, "'SET', 'user:bob:' .. i, 'v'")));
+    RowPage page = store.list("bob", "", 1000);
+    Row first = page.getRows(0);
+    for (int listed = page.getRowsCount(); listed < 9000; listed += page.getRowsCount()) {
+      page = store.list("bob", page.getNext(), 1000);
+    }
+    server.raw(redis -> redis.eval(script.formatted(CROWD, "'DEL', 'user:bob:' .. i")));
+    pool.set("user:bob:" + first.getKey(), "v");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> tableSizes().matches("(?s)(?!.*table size: (\\d\\d)).*"));
+
+    List<Row> rest = store.list("bob", page.getNext(), 1000).getRowsList();
+
+    KnownBug.expectedToFail("known-17", () -> assertThat(rest).doesNotContain(first));
+  }
+
   private boolean tableIsSmall() {
+    return !tableSizes().matches("(?s).*table size: \\d{5}.*");
+  }
+
+  private String tableSizes() {
     byte[] stats =
         (byte[])
             server.raw(
                 redis -> redis.sendCommand(() -> "DEBUG".getBytes(ISO_8859_1), "HTSTATS", "0"));
-    return !new String(stats, ISO_8859_1).matches("(?s).*table size: \\d{5}.*");
+    return new String(stats, ISO_8859_1);
   }
 
   private List<Row> listAll(String subject, int limit) throws IOException {

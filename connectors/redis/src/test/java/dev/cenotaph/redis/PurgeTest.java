@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.contract.Residue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
@@ -66,6 +68,18 @@ class PurgeTest extends CacheFixture {
     purge(store);
 
     assertThat(Residue.find(server.data(), SECRET, Residue.Decoder.NONE)).isEmpty();
+  }
+
+  @Test
+  void evenIfItWasSavedAsTheServerStarted() {
+    // What INFO says a minute after a start, a SAVE within a second of it, and CONFIG RESETSTAT.
+    Properties state = new Properties();
+    state.setProperty("server_time_usec", "1060000000");
+    state.setProperty("uptime_in_seconds", "60");
+    state.setProperty("rdb_last_save_time", "1000");
+    state.setProperty("rdb_saves", "0");
+
+    KnownBug.expectedToFail("agents-11", () -> assertThat(FileRewrite.hasSaved(state)).isTrue());
   }
 
   @Test

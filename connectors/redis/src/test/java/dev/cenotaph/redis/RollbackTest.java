@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
@@ -77,6 +78,20 @@ class RollbackTest extends CacheFixture {
 
       store.check();
       assertThat(cache.get("ann", "k")).isPresent();
+    }
+  }
+
+  @Test
+  void aRefusalThatNoAgentHasTakenOutlivesTheServersData() throws Exception {
+    fence("ann", 2);
+    assertThat(put("ann", 1)).isInstanceOf(Outcome.Unreachable.class);
+    assertThat(store.refusals()).hasSize(1);
+
+    server.raw(Jedis::flushAll);
+
+    try (RedisStore successor = server.takeCharge()) {
+      var waiting = successor.refusals();
+      KnownBug.expectedToFail("known-16", () -> assertThat(waiting).hasSize(1));
     }
   }
 

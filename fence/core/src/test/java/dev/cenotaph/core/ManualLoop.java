@@ -12,6 +12,7 @@ public final class ManualLoop implements Loop {
       new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
   private long now;
   private long scheduled;
+  private long steppedMs;
 
   public void pass(Duration time) {
     long until = now + time.toNanos();
@@ -20,6 +21,11 @@ public final class ManualLoop implements Loop {
       tasks.remove().run.run();
     }
     now = until;
+  }
+
+  /** Sets the time of day, while no time passes. */
+  public void stepTimeOfDay(Duration by) {
+    steppedMs += by.toMillis();
   }
 
   @Override
@@ -39,6 +45,6 @@ public final class ManualLoop implements Loop {
 
   @Override
   public long epochMillis() {
-    return now / 1_000_000;
+    return now / 1_000_000 + steppedMs;
   }
 }

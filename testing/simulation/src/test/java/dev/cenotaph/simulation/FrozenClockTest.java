@@ -1,8 +1,9 @@
 package dev.cenotaph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.store.Verdict;
@@ -25,9 +26,11 @@ class FrozenClockTest {
   @ParameterizedTest
   @EnumSource(Lease.Use.class)
   void aFrozenClockMakesALeaseAcceptIt(Lease.Use use) {
-    assertThatExceptionOfType(Violation.class)
-        .isThrownBy(() -> lateWrite(1, new Lease(2, use), 0, true))
-        .extracting(Violation::promise)
+    Violation broken =
+        catchThrowableOfType(Violation.class, () -> lateWrite(1, new Lease(2, use), 0, true));
+
+    KnownBug.expectedToFail("known-12", () -> assertThat(broken).isNull());
+    assertThat(broken.promise())
         .isIn(Promise.NO_WRITE_AFTER_ERASURE, Promise.RESTORED_SERVES_NOTHING);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
@@ -123,6 +124,17 @@ class LeasesTest extends AuthorityFixture {
     restartMembers();
 
     assertThat(request("a")).isCompleted();
+  }
+
+  @Test
+  void theyWaitForOneThatWasRetiredJustBeforeTheTimeOfDayJumped() {
+    retire();
+    loop.stepTimeOfDay(Duration.ofMinutes(3));
+    restartMembers();
+
+    CompletableFuture<?> call = request("a");
+
+    KnownBug.expectedToFail("authority-2", () -> assertThat(call).isNotDone());
   }
 
   @Test
