@@ -20,13 +20,6 @@ final class AttachScript {
 
   private static final String LAST_ID = "SELECT last_table_id FROM cenotaph.state";
 
-  private static final String NAMED_BY_A_TRIGGER =
-      """
-      SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang, pg_class c
-        WHERE c.oid = ?::bigint AND lanname NOT IN ('c', 'internal')
-          AND pronamespace::regnamespace::text !~ '^(cenotaph|pg_catalog$|information_schema$)'
-          AND (strpos(lower(prosrc), lower(relname)) > 0 OR (prorettype = 'trigger'::regtype AND prosrc ~* '\\mexecute\\M')))""";
-
   private static final String IS_A_PART =
       "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::bigint)";
 
@@ -70,9 +63,17 @@ final class AttachScript {
       script.append(
           "SELECT cenotaph_private.take_in(relation, id) FROM cenotaph_private.damaged;\n");
     }
+    if (format > 2) {
+      script.append(
+          """
+          SELECT cenotaph_private.take_in(relation, id) FROM cenotaph.member JOIN pg_class c ON c.oid = relation
+            WHERE relation <> root AND relkind <> 'f' AND relation NOT IN (TABLE cenotaph.judged);
+          """);
+    }
     script.append(
         """
         SELECT cenotaph_private.unguard_all();
+        DELETE FROM cenotaph.judged;
         DELETE FROM cenotaph.attached;
         DELETE FROM cenotaph.impersonal;
         DELETE FROM cenotaph.accepted;
@@ -89,12 +90,20 @@ final class AttachScript {
       script.append("INSERT INTO cenotaph.accepted VALUES (%s);\n".formatted(Quote.text(name)));
     }
     for (PersonalTable table : schema.tables) {
-      script.append(new FenceScript(schema, table, sql.holds(NAMED_BY_A_TRIGGER, table.oid)).sql());
+      script.append(new FenceScript(schema, table, wasStamped(table)).sql());
       script.append(takeInRows(schema, table));
+    }
+    if (format == 2) {
+      // It let a key's next holder have an erased subject's rows, and confirmed that erasure.
+      script.append(Surveyor.NOTE_REPAIR + ";\n");
+      for (PersonalTable table : schema.tables) {
+        script.append("SELECT %s(NULL, false);\n".formatted(table.object("find_heirs")));
+      }
     }
     return script
         + Sql.resource("privileges.sql")
         + """
+        INSERT INTO cenotaph.judged SELECT DISTINCT relation FROM cenotaph.member;
         INSERT INTO cenotaph.dating (attached, link, part) SELECT DISTINCT attached, unnest(unstated), t.relation
           FROM cenotaph.taken_in t JOIN cenotaph.attached a ON a.id = attached;
         UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
@@ -109,6 +118,9 @@ final class AttachScript {
     if (format < 2) {
       scripts.addAll(List.of(format == 0 ? "state.sql" : "leave-format-1.sql", "format-2.sql"));
     }
+    if (format < 3) {
+      scripts.add("format-3.sql");
+    }
     scripts.addAll(
         List.of(
             "lease.sql",
@@ -121,13 +133,34 @@ final class AttachScript {
     return scripts;
   }
 
+  /** Whether its rows have stamps that a fence gave them, as a new parent's may. */
+  private boolean wasStamped(PersonalTable table) throws SQLException {
+    Schema.Entry was = choice.earlier(table.oid, table.name);
+    return (was == null || was.rule().stamped())
+        && storedColumns(table).containsKey(Rule.STAMP.name());
+  }
+
+  private Map<String, Column> storedColumns(PersonalTable table) throws SQLException {
+    return Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
+  }
+
   /** Deals with the rows that were written while this rule's fence did not stand. */
   private String takeInRows(Schema schema, PersonalTable table) throws SQLException {
     Schema.Entry was = choice.earlier(table.oid, table.name);
     String ifItHasRows = "EXISTS (SELECT FROM " + table.name + ")";
-    Map<String, Column> columns =
-        Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
+    Map<String, Column> columns = storedColumns(table);
     StringBuilder script = new StringBuilder();
+    for (Link.Via link : table.viaLinks()) {
+      if (was != null && LeftBehind.lostItsKeys(link, was)) {
+        // These hold keys as texts, which may be no values of the new type.
+        script.append(
+            """
+            DELETE FROM cenotaph.former WHERE kind IN (%1$s);
+            DELETE FROM cenotaph.hint WHERE regexp_replace(kind, '^shared ', '') IN (%1$s);
+            """
+                .formatted(Quote.list(link.forms(), form -> Quote.text(form.kind()))));
+      }
+    }
     for (Link link : table.links) {
       if (lacksGenerations(link, was, columns)) {
         script.append(
@@ -141,7 +174,8 @@ final class AttachScript {
     if (format > 0
         && (was == null
             || was.oid() != table.oid
-            || !was.rule().listed().equals(table.rule.listed()))) {
+            || !was.rule().listed().equals(table.rule.listed())
+            || columns.values().stream().anyMatch(was.rule()::retyped))) {
       script.append(Surveyor.NOTE_REPAIR + " AND " + ifItHasRows + ";\n");
     }
     return script.toString();
@@ -153,7 +187,16 @@ final class AttachScript {
     if (link instanceof Link.Direct direct && direct.generation() != null) {
       return !columns.containsKey(direct.generation().name()) || (was != null && !was.has(link));
     }
-    return was == null || was.oid() != link.table().oid || !was.has(link);
+    return was == null
+        || was.oid() != link.table().oid
+        || !was.has(link)
+        || (link instanceof Link.Direct && isFiledOtherwise(link.table(), was.rule()));
+  }
+
+  /** Whether the generations that were filed under its rows' identities no longer match them. */
+  private static boolean isFiledOtherwise(PersonalTable table, Rule was) {
+    return !was.identity().equals(table.rule.identity())
+        || table.identity().stream().anyMatch(was::retyped);
   }
 
   private List<Schema.Entry> format1Tables() throws SQLException {
@@ -162,11 +205,10 @@ final class AttachScript {
         row -> {
           String subject = row.getString(4);
           Rule rule =
-              new Rule(
+              Rule.draft(
                   PostgresConfig.Listed.of(row.getString(3), subject),
                   Map.of(subject, Rule.GENERATION),
-                  List.of(),
-                  false);
+                  List.of());
           return new Schema.Entry(row.getInt(1), row.getLong(2), row.getString(3), rule);
         });
   }

@@ -9,8 +9,9 @@ import java.util.function.UnaryOperator;
  *
  * <p>Each link gives a row claims, and a claim is a subject and a generation. A claim is live if
  * that is the subject's live generation. Claims come from the row itself, from the rows that it
- * joins, and from the keys that were recorded before those rows were swept, which are never live. A
- * link is dead if it gives claims but no live one. A row shows if it has a live claim, or none.
+ * joins or last joined, and from the keys that were recorded before those rows were swept, which
+ * are never live. A link is dead if it gives claims but no live one. A row shows if it has a live
+ * claim, or none.
  */
 final class Claims {
   /** Asked once for each statement. See judge.sql. */
@@ -18,22 +19,47 @@ final class Claims {
 
   private final AtomicInteger aliases;
   private final UnaryOperator<String> counts;
+  private final UnaryOperator<String> spared;
   private final boolean forPolicy;
 
-  private Claims(AtomicInteger aliases, UnaryOperator<String> counts, boolean forPolicy) {
+  private Claims(
+      AtomicInteger aliases,
+      UnaryOperator<String> counts,
+      UnaryOperator<String> spared,
+      boolean forPolicy) {
     this.aliases = aliases;
     this.counts = counts;
+    this.spared = spared;
     this.forPolicy = forPolicy;
   }
 
   /** By the fences in the query's own snapshot. */
   Claims() {
-    this(new AtomicInteger(), subject -> "", false);
+    this(new AtomicInteger(), subject -> "", subject -> "", false);
+  }
+
+  /** For whatever removes rows. Any claim of a subject with undated rows may yet prove live. */
+  static Claims sparingUndated() {
+    return new Claims(
+        new AtomicInteger(), subject -> "", subject -> " OR " + undated(subject), false);
+  }
+
+  /** The same, for a check of what is left of the subject {@code w}. */
+  static Claims sparingOthersUndated() {
+    return new Claims(
+        new AtomicInteger(),
+        subject -> "",
+        subject -> " OR (%s <> w.subject AND %s)".formatted(subject, undated(subject)),
+        false);
+  }
+
+  static String undated(String subject) {
+    return subject + " IN (SELECT \" u\".subject FROM cenotaph.undated \" u\" WHERE \" u\".hidden)";
   }
 
   /** For any role to run. It may miss a live claim, and leaves that row to the slow way. */
   static Claims forPolicy() {
-    return new Claims(new AtomicInteger(), subject -> " AND " + seen(subject), true);
+    return new Claims(new AtomicInteger(), subject -> " AND " + seen(subject), subject -> "", true);
   }
 
   static String seen(String subject) {
@@ -42,17 +68,17 @@ final class Claims {
 
   /** As if this subject had been erased too. */
   Claims without(String erased) {
-    return new Claims(aliases, subject -> " AND " + subject + " <> " + erased, false);
+    return new Claims(aliases, subject -> " AND " + subject + " <> " + erased, spared, false);
   }
 
   /** As if every subject but this one had been erased. */
   Claims only(String live) {
-    return new Claims(aliases, subject -> " AND " + subject + " = " + live, false);
+    return new Claims(aliases, subject -> " AND " + subject + " = " + live, spared, false);
   }
 
   /** As if every subject but those that pass this test had been erased. */
   Claims onlyWhere(UnaryOperator<String> test) {
-    return new Claims(aliases, subject -> " AND " + test.apply(subject), false);
+    return new Claims(aliases, subject -> " AND " + test.apply(subject), spared, false);
   }
 
   /** A name for a row that no table of the team's is likely to have. */
@@ -77,8 +103,17 @@ final class Claims {
       return "(SELECT false FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s) IS NULL"
           .formatted(alias(), link.subject(row));
     }
-    return "coalesce((SELECT %1$s.live FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s), '1') = %3$s"
-        .formatted(alias(), link.subject(row), generation(link, row));
+    return current(link.subject(row), generation(link, row));
+  }
+
+  private String current(String subject, String generation) {
+    return "(coalesce((SELECT %1$s.live FROM cenotaph_private.fence %1$s WHERE %1$s.subject = %2$s), '1') = %3$s%4$s)"
+        .formatted(alias(), subject, generation, spared.apply(subject));
+  }
+
+  /** That a claim which stands is live. */
+  String isLive(String claim) {
+    return current(claim + ".subject", claim + ".generation") + counts.apply(claim + ".subject");
   }
 
   /** That the link gives the row a live claim. It is never null. */
@@ -97,6 +132,16 @@ final class Claims {
 
   /** That a live subject has the row's join key. It reads no other column of the row. */
   String joinsLive(Link.Via link, String row) {
+    if (forPolicy) {
+      return joinsLiveRow(link, row);
+    }
+    String former = alias();
+    return "(%s OR (SELECT true FROM cenotaph.former %s WHERE %s AND %s LIMIT 1) IS TRUE)"
+        .formatted(joinsLiveRow(link, row), former, link.files(former, row), isLive(former));
+  }
+
+  /** The same, for a subject who has it in a row of the target. */
+  String joinsLiveRow(Link.Via link, String row) {
     String joined = alias();
     return "(SELECT true %s AND %s LIMIT 1) IS TRUE"
         .formatted(joined(link, row, joined), anyLive(link.target().links, joined));
@@ -116,34 +161,51 @@ final class Claims {
     String all =
         """
         %1$s%2$s UNION ALL SELECT %3$s.subject, %3$s.generation, false FROM cenotaph.key %3$s
-        WHERE %3$s.hash = %4$s AND %5$s"""
+        WHERE %4$s AND %5$s"""
             .formatted(
                 byJoin(via, row),
                 newerThanKey(via, row),
                 key,
-                KeyedHash.of(via.key(row)),
+                via.files(key, row),
                 holds(via, row, key));
     if (!outlivesAnonymizing(via)) {
       return all;
     }
-    return """
-        SELECT * FROM (%1$s) %2$s WHERE NOT EXISTS (SELECT FROM cenotaph.key %3$s
-          WHERE %3$s.hash = %4$s AND %3$s.subject = %2$s.subject AND %3$s.generation = %2$s.generation)"""
-        .formatted(all, alias(), key, KeyedHash.of(table.anonymizedKey(row)));
+    String claim = alias();
+    return "SELECT * FROM (%s) %s WHERE NOT %s"
+        .formatted(all, claim, anonymizedFor(table, row, claim));
   }
 
-  /** The claims of the rows that this one joins. It reads no other column of the row. */
+  /** That the row has been anonymized on account of this claim. */
+  String anonymizedFor(PersonalTable table, String row, String claim) {
+    return """
+        EXISTS (SELECT FROM cenotaph.key %1$s
+          WHERE %1$s.hash = %2$s AND %1$s.subject = %3$s.subject AND %1$s.generation = %3$s.generation)"""
+        .formatted(alias(), KeyedHash.of(table.anonymizedKey(row)), claim);
+  }
+
+  /** A query for the row's claims by every link. */
+  String all(PersonalTable table, String row) {
+    return Quote.join(table.links, " UNION ALL ", link -> "(" + of(link, row) + ")");
+  }
+
+  /**
+   * A query for the claims of the rows that this one joins, or last joined. It reads no other
+   * column of the row, and ends with a condition.
+   */
   String byJoin(Link.Via link, String row) {
     String joined = alias();
     String claim = alias();
-    return "SELECT %s.* FROM %s %s, LATERAL (%s) %s WHERE %s"
+    return """
+        SELECT * FROM (SELECT %1$s.* FROM %2$s %3$s, LATERAL (%4$s) %1$s WHERE %5$s
+          UNION ALL SELECT %1$s.subject, %1$s.generation, true FROM cenotaph.former %1$s WHERE %6$s) %1$s WHERE true"""
         .formatted(
             claim,
             link.target().object("rows"),
             joined,
-            Quote.join(link.target().links, " UNION ALL ", each -> "(" + of(each, joined) + ")"),
-            claim,
-            on(link, row, joined));
+            all(link.target(), joined),
+            on(link, row, joined),
+            link.files(claim, row));
   }
 
   /** Whether rows with the same join key can have different claims. */
@@ -163,9 +225,10 @@ final class Claims {
       return "NOT " + link.present(row);
     }
     String key = alias();
-    return "NOT EXISTS (SELECT %s) AND NOT EXISTS (SELECT FROM cenotaph.key %s WHERE %2$s.hash = %s AND %s)"
-        .formatted(
-            joined(via, row, alias()), key, KeyedHash.of(via.key(row)), holds(via, row, key));
+    return """
+        NOT EXISTS (SELECT %1$s) AND NOT EXISTS (SELECT FROM cenotaph.former %2$s WHERE %3$s)
+          AND NOT EXISTS (SELECT FROM cenotaph.key %2$s WHERE %3$s AND %4$s)"""
+        .formatted(joined(via, row, alias()), key, via.files(key, row), holds(via, row, key));
   }
 
   /** That an erasure has yet to deal with the row, on account of this link. */
@@ -177,9 +240,9 @@ final class Claims {
     return Quote.any(table.links, link -> pending(link, row));
   }
 
-  /** A dead link that has no column to cut is left as it is, while the row has another owner. */
+  /** A dead link that changes no column is left as it is, while the row has another owner. */
   String actionable(Link link, String row) {
-    return link.cutBy().isEmpty()
+    return link.table().nulledWith(link).isEmpty()
         ? "NOT " + anyLive(link.table().linksOtherThan(link), row)
         : "true";
   }
@@ -199,14 +262,23 @@ final class Claims {
     }
     return """
         coalesce(%1$s.position = (SELECT min(later.position) FROM cenotaph.key later
-          WHERE later.hash = %1$s.hash AND later.position > %2$s), %3$s)"""
-        .formatted(key, Rule.STAMP.in(row), unreleased);
+          WHERE %4$s AND later.position > %2$s), %3$s)"""
+        .formatted(
+            key,
+            Rule.STAMP.in(row),
+            unreleased,
+            link.forms().size() == 1 ? "later.hash = " + key + ".hash" : link.files("later", row));
   }
 
   /** Whoever takes a key later does not get the rows that are kept under it. */
-  private static String newerThanKey(Link.Via link, String row) {
+  static String newerThanKey(Link.Via link, String row) {
     return link.table().rule.stamped()
-        ? " AND NOT cenotaph_private.predates(%s, %s)".formatted(link.key(row), Rule.STAMP.in(row))
+        ? Quote.join(
+            link.forms(),
+            "",
+            form ->
+                " AND NOT cenotaph_private.predates(%s, %s)"
+                    .formatted(form.key(row), Rule.STAMP.in(row)))
         : "";
   }
 

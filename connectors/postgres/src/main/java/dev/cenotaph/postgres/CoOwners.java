@@ -73,10 +73,21 @@ final class CoOwners {
     }
   }
 
+  /**
+   * A statement for a trigger, which credits the subject of a claim with a row that it has lost.
+   */
+  static String creditClaim(String claim) {
+    return """
+        INSERT INTO cenotaph.key
+        VALUES (uuid_send(gen_random_uuid()), %1$s ->> 'subject', (%1$s -> 'generation')::bigint, 'credit', 0);
+        """
+        .formatted(claim);
+  }
+
   /** Uses up as many credits as each target has room for, and says how many that was. */
   static Map<Target, Long> redeem(Sql sql, Schema schema, Targets targets) throws SQLException {
     Map<Target, Long> used = new HashMap<>();
-    if (schema.tables.stream().anyMatch(CoOwners::givesCredits)) {
+    if (schema.tables.stream().anyMatch(table -> table.links.size() > 1)) {
       targets.query(
           sql,
           REDEEM,

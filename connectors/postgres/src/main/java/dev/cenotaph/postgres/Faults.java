@@ -54,8 +54,23 @@ final class Faults {
   }
 
   static List<StoreFault> ofTheFence(Sql sql) throws SQLException {
-    return sql.list(
-        FENCE, row -> of(Kind.BROKEN_FENCE, row.getString(1), row.getString(2), row.getBoolean(3)));
+    List<StoreFault> faults =
+        new ArrayList<>(
+            sql.list(
+                FENCE,
+                row ->
+                    of(Kind.BROKEN_FENCE, row.getString(1), row.getString(2), row.getBoolean(3))));
+    List<Schema.Entry> entries = Schema.entries(sql);
+    var columns = Schema.columns(sql, entries.stream().mapToLong(Schema.Entry::oid).toArray());
+    for (Schema.Entry entry : entries) {
+      for (Column column : columns.getOrDefault(entry.oid(), Map.of()).values()) {
+        if (entry.rule().retyped(column)) {
+          String problem = "is fenced by the column %s, which has changed its type; attach again";
+          faults.add(of(Kind.BROKEN_FENCE, entry.name(), problem.formatted(column.sql()), true));
+        }
+      }
+    }
+    return faults;
   }
 
   static StoreFault of(Kind kind, String name, String problem, boolean mayHoldErasedRows) {

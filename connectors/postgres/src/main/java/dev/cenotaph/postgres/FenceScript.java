@@ -21,12 +21,12 @@ final class FenceScript {
 
   private final Schema schema;
   private final PersonalTable table;
-  private final boolean writtenByTriggers;
+  private final boolean wasStamped;
 
-  FenceScript(Schema schema, PersonalTable table, boolean writtenByTriggers) {
+  FenceScript(Schema schema, PersonalTable table, boolean wasStamped) {
     this.schema = schema;
     this.table = table;
-    this.writtenByTriggers = writtenByTriggers;
+    this.wasStamped = wasStamped;
   }
 
   /** The tables that it has its owners through must come first. */
@@ -38,6 +38,7 @@ final class FenceScript {
         + addColumns()
         + view()
         + new TableFunctions(schema, table).sql()
+        + new KeyHolders(schema, table).functions()
         + UndatedRows.functions(table)
         + """
         INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
@@ -65,7 +66,12 @@ final class FenceScript {
                 Quote.list(UndatedRows.unstated(table), UndatedRows::name),
                 format(
                     "CREATE POLICY cenotaph_undated ON %s AS RESTRICTIVE USING (%s OR %s) WITH CHECK (true)"
-                        .formatted(MEMBER, TableFunctions.isDated(table, MEMBER), VALIDATING)));
+                        .formatted(MEMBER, TableFunctions.isDated(table, MEMBER), VALIDATING)))
+        + (gainsStamp() ? Stamps.backdate(table) : "");
+  }
+
+  private boolean gainsStamp() {
+    return table.rule.stamped() && !wasStamped;
   }
 
   /** A constant default rewrites no row. */
@@ -76,16 +82,14 @@ final class FenceScript {
         added.add(link.generation().sql() + " bigint NOT NULL DEFAULT 1");
       }
     }
-    if (table.rule.stamped()) {
-      added.add(Rule.STAMP.sql() + " bigint NOT NULL DEFAULT 0");
-    }
     if (table.identity().contains(Rule.ROW_ID)) {
       added.add(Rule.ROW_ID.sql() + " uuid");
     }
     return Quote.join(
-        added,
-        "",
-        column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column));
+            added,
+            "",
+            column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column))
+        + (gainsStamp() ? Stamps.add(table) : "");
   }
 
   private Set<Column> neededColumns() {
@@ -191,13 +195,14 @@ final class FenceScript {
       triggers.put(
           "zzz_cenotaph", "BEFORE INSERT OR UPDATE ON " + MEMBER + " FOR EACH ROW" + judge);
     }
+    triggers.putAll(new KeyHolders(schema, table).triggers(MEMBER));
     return triggers;
   }
 
-  /** A trigger's write may need its generation filled in, which no policy can do. */
-  private String escapesThePolicy() {
-    return "NOT row_security_active(%s::regclass)%s"
-        .formatted(MEMBER + MEMBER, writtenByTriggers ? " OR pg_trigger_depth() > 0" : "");
+  /** A trigger's write may need its generation filled in, or be dropped, which no policy can do. */
+  private static String escapesThePolicy() {
+    return "NOT row_security_active(%s::regclass) OR pg_trigger_depth() > 0 OR cenotaph.sweeping()"
+        .formatted(MEMBER + MEMBER);
   }
 
   /** Any other update was judged when the policy showed its row. */
@@ -209,10 +214,12 @@ final class FenceScript {
         .formatted(link.column().sql(), Objects.requireNonNull(link.generation()).sql(), cast);
   }
 
+  /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */
   private String sweepTrigger() {
     return """
-        AFTER UPDATE OR DELETE ON %s FOR EACH ROW
-        WHEN (pg_trigger_depth() > 0 AND cenotaph.sweeping()) EXECUTE FUNCTION %s()"""
+        BEFORE UPDATE OR DELETE ON %s FOR EACH ROW
+        WHEN ((pg_trigger_depth() > 0 OR current_setting('cenotaph.ruled', true) = 'true') AND cenotaph.sweeping())
+        EXECUTE FUNCTION %s()"""
         .formatted(MEMBER, table.object("spare"));
   }
 

@@ -99,7 +99,7 @@ final class HeapScan implements RowScan {
   private List<Row> rows(Sql sql, Schema schema, Table table, long page, long end)
       throws SQLException {
     PersonalTable root = table.root();
-    Claims claims = new Claims();
+    Claims claims = Claims.sparingUndated();
     Retention retention = new Retention(schema, claims, false);
     String query =
         ROWS.formatted(

@@ -14,35 +14,36 @@ final class JoinKeys {
   /** About 8 MB. Above that, a foreign key and the patrol stand in for a scan. */
   private static final int MOST_PAGES_TO_SCAN = 1000;
 
-  /**
-   * A key is recorded for all its owners, so that none of their checks depends on another's sweep.
-   */
+  /** A key is recorded for all its erased owners, so that no check depends on another's sweep. */
   private static final String RECORD =
       """
       , found AS MATERIALIZED (
         SELECT w.subject AS asked, c.subject, c.generation, %1$s AS hash, %2$s AS key
-        FROM w, LATERAL (SELECT * FROM (%3$s) k WHERE %4$s AND NOT %5$s OFFSET 0) k, LATERAL (%6$s) c),
+        FROM w, LATERAL (SELECT * FROM (%3$s) k WHERE %4$s AND %5$s OFFSET 0) k, LATERAL (%6$s) c),
       hinted AS (
         INSERT INTO cenotaph.hint SELECT DISTINCT subject, %7$s, hash, key FROM found f
-        WHERE subject = asked AND NOT EXISTS (
+        WHERE %8$b AND subject = asked AND NOT EXISTS (
           SELECT FROM cenotaph.hint h
           WHERE h.subject = f.subject AND h.kind = %7$s AND h.hash = f.hash OFFSET 0))
       INSERT INTO cenotaph.key AS k SELECT DISTINCT hash, subject, found.generation, %7$s,
-        max(position) OVER (PARTITION BY hash)
-      FROM found JOIN cenotaph.fence USING (subject)
-      ON CONFLICT (hash, subject, generation) DO UPDATE SET released = false WHERE k.released""";
+        %9$s
+      FROM found JOIN cenotaph.fence USING (subject) ON CONFLICT (hash, subject, generation) DO %10$s""";
+
+  /** The keys that erased subjects had left are recorded by now, or are someone else's. */
+  private static final String FORGET_FORMER =
+      "DELETE FROM cenotaph.former f USING w WHERE %s AND f.generation <= w.through AND NOT (%s)";
 
   private static final String UNHINTED =
       """
-      SELECT FROM cenotaph.key k WHERE k.subject || ' ' || k.kind = w.subject || ' ' || %s
+      SELECT FROM cenotaph.key k WHERE %s
         AND k.generation <= w.through
         AND NOT EXISTS (SELECT FROM cenotaph.hint h
-          WHERE h.subject = k.subject AND h.kind = k.kind AND h.hash = k.hash OFFSET 0)""";
+          WHERE h.subject = k.subject AND h.kind = %s AND h.hash = k.hash OFFSET 0)""";
 
   private static final String RECOVER =
       """
-      INSERT INTO cenotaph.hint SELECT DISTINCT k.subject, k.kind, k.hash, %s
-      FROM %s t, LATERAL (SELECT * FROM cenotaph.key k WHERE k.hash = %s OFFSET 0) k
+      INSERT INTO cenotaph.hint SELECT DISTINCT k.subject, %s, k.hash, %s
+      FROM %s t, LATERAL (SELECT * FROM cenotaph.key k WHERE %s OFFSET 0) k
       WHERE k.subject IN (SELECT subject FROM w)""";
 
   private static final String PAGES =
@@ -52,24 +53,60 @@ final class JoinKeys {
 
   private JoinKeys() {}
 
-  /** Leaves out a key that a live subject has too. */
+  /**
+   * That an entry of {@code cenotaph.key} or {@code cenotaph.former} is of the subject {@code w}.
+   */
+  static String ofSubject(String entry, KeyForm form) {
+    return "%1$s.subject || ' ' || %1$s.kind = w.subject || ' ' || %2$s"
+        .formatted(entry, Quote.text(form.kind()));
+  }
+
+  /** A key that a live subject has too is recorded apart, as a share. */
   static void record(Sql sql, Schema schema, Targets targets, boolean byPlace) throws SQLException {
-    Claims claims = new Claims();
+    Claims claims = Claims.sparingUndated();
     OwnedRows rows = new OwnedRows(claims, OwnedRows.Scope.LEFT, byPlace);
     Set<List<Object>> done = new HashSet<>();
     for (Link.Via link : schema.viaLinks()) {
-      if (done.add(List.of(link.kind(), link.pairs().stream().map(Link.Pair::type).toList()))) {
+      KeyForm form = link.form();
+      List<ValueType> types = link.pairs().stream().map(Link.Pair::type).toList();
+      if (done.add(List.of(form.kind(), types))) {
         targets.run(
             sql,
             RECORD.formatted(
-                KeyedHash.of(link.key("k")),
-                texts(link, "k"),
+                form.hash("k"),
+                form.texts("k"),
+                rows.joinedKeys(link),
+                link.present("k"),
+                "NOT " + claims.joinsLive(link, "k"),
+                claims.byJoin(link, "k"),
+                Quote.text(form.kind()),
+                true,
+                "max(position) OVER (PARTITION BY hash)",
+                "UPDATE SET released = false WHERE k.released"));
+      }
+      if (schema.mayShare(link) && done.add(List.of(form.kind(), types, Shares.anonymizes(link)))) {
+        targets.run(
+            sql,
+            RECORD.formatted(
+                form.shared().hash("k"),
+                form.texts("k"),
                 rows.joinedKeys(link),
                 link.present("k"),
                 claims.joinsLive(link, "k"),
-                claims.byJoin(link, "k"),
-                Quote.text(link.kind())));
+                "SELECT * FROM (%s) c WHERE c.subject = w.subject AND c.standing AND NOT (%s)"
+                    .formatted(claims.byJoin(link, "k"), claims.isLive("c")),
+                Quote.text(form.shared().kind()),
+                Shares.anonymizes(link),
+                "position",
+                "NOTHING"));
       }
+    }
+    for (KeyForm form :
+        schema.viaLinks().stream()
+            .flatMap(link -> link.forms().stream())
+            .filter(form -> done.add(List.of(form.kind())))
+            .toList()) {
+      targets.run(sql, FORGET_FORMER.formatted(ofSubject("f", form), claims.isLive("f")));
     }
   }
 
@@ -79,19 +116,38 @@ final class JoinKeys {
    */
   static void recoverHints(Sql sql, Schema schema, Targets targets) throws SQLException {
 
-    List<Link.Via> unhinted = new ArrayList<>();
+    List<String> scans = new ArrayList<>();
     for (Link.Via link : schema.viaLinks()) {
-      String query =
-          "SELECT FROM w, LATERAL (%s LIMIT 1) k LIMIT 1"
-              .formatted(UNHINTED.formatted(Quote.text(link.kind())));
-      if (!targets.query(sql, query, row -> true).isEmpty() && !tooLargeToScan(sql, schema, link)) {
-        unhinted.add(link);
+      if (lacksHints(sql, targets, link.forms()) && !tooLargeToScan(sql, schema, link)) {
+        scans.add(scan(link, link.forms()));
+      }
+      if (Shares.anonymizes(link) && lacksHints(sql, targets, Shares.forms(link))) {
+        scans.add(scan(link, Shares.forms(link)));
       }
     }
-    for (Link.Via link : unhinted) {
-      targets.run(
-          sql, RECOVER.formatted(texts(link, "t"), link.table().name, KeyedHash.of(link.key("t"))));
+    for (String scan : scans) {
+      targets.run(sql, scan);
     }
+  }
+
+  /** Hints are always in the first form, which is the present one. */
+  private static boolean lacksHints(Sql sql, Targets targets, List<KeyForm> forms)
+      throws SQLException {
+    String unhinted =
+        Quote.join(
+            forms,
+            " UNION ALL ",
+            form -> UNHINTED.formatted(ofSubject("k", form), Quote.text(forms.get(0).kind())));
+    String query = "SELECT FROM w, LATERAL (%s LIMIT 1) k LIMIT 1".formatted(unhinted);
+    return !targets.query(sql, query, row -> true).isEmpty();
+  }
+
+  private static String scan(Link.Via link, List<KeyForm> forms) {
+    return RECOVER.formatted(
+        Quote.text(forms.get(0).kind()),
+        link.form().texts("t"),
+        link.table().name,
+        KeyForm.matches(forms, "k.hash", "t"));
   }
 
   /** A foreign key leaves no row behind a deleted one, but it does behind an anonymized one. */
@@ -103,12 +159,5 @@ final class JoinKeys {
 
   static void dropHints(Sql sql, Object subjects) throws SQLException {
     sql.run("DELETE FROM cenotaph.hint WHERE subject = ANY (?::text[])", subjects);
-  }
-
-  private static String texts(Link.Via link, String row) {
-    return "ARRAY["
-        + Quote.list(
-            link.pairs(), pair -> pair.type().cast(pair.own().in(row)) + "::text COLLATE \"C\"")
-        + "]";
   }
 }

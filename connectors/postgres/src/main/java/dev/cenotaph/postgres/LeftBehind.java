@@ -51,7 +51,7 @@ final class LeftBehind {
     boolean foundBefore =
         format > 1 && sql.holds("SELECT ? IN (TABLE cenotaph.left_behind)", table.id);
     for (Link.Via link : table.viaLinks()) {
-      if (foundBefore || was == null || !was.has(link)) {
+      if (foundBefore || was == null || !was.has(link) || lostItsKeys(link, was)) {
         boolean nulled =
             (format == 1 || foundBefore)
                 && sql.holds(NULLED_ON_DELETE, table.oid, link.target().oid);
@@ -61,6 +61,16 @@ final class LeftBehind {
       }
     }
     return false;
+  }
+
+  /** After such a change of type, the recorded keys may match no value. */
+  static boolean lostItsKeys(Link.Via link, Schema.Entry was) {
+    return link.columns().stream()
+        .anyMatch(
+            column -> {
+              ValueType before = was.rule().types().get(column.name());
+              return before != null && !ValueType.of(column).includes(before);
+            });
   }
 
   private boolean hasOwnerless(Link.Via link, boolean evenIfNull, Schema.@Nullable Entry was)
@@ -73,7 +83,9 @@ final class LeftBehind {
                 table.name,
                 evenIfNull ? "true" : link.present("t"),
                 Quote.all(table.links, this::leadsNowhere),
-                anonymized && table.anonymizes() ? unrecorded(table.anonymizedKey("t")) : "true"));
+                anonymized && table.anonymizes()
+                    ? unrecorded("key", "k.hash = " + KeyedHash.of(table.anonymizedKey("t")))
+                    : "true"));
   }
 
   /** As {@link Claims#leadsNowhere}, but from the tables themselves, since no rule exists yet. */
@@ -81,13 +93,17 @@ final class LeftBehind {
     if (!(link instanceof Link.Via via)) {
       return "NOT " + link.present("t");
     }
-    return "NOT EXISTS (SELECT FROM %s j WHERE %s) AND %s"
-        .formatted(via.target().name, Claims.on(via, "t", "j"), unrecorded(via.key("t")));
+    return "NOT EXISTS (SELECT FROM %s j WHERE %s) AND %s AND %s"
+        .formatted(
+            via.target().name,
+            Claims.on(via, "t", "j"),
+            unrecorded("key", via.files("k", "t")),
+            format < 3 ? "true" : unrecorded("former", via.files("k", "t")));
   }
 
-  private String unrecorded(String key) {
+  private String unrecorded(String table, String condition) {
     return format < 2
         ? "true"
-        : "NOT EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)".formatted(KeyedHash.of(key));
+        : "NOT EXISTS (SELECT FROM cenotaph.%s k WHERE %s)".formatted(table, condition);
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One way in which a table's rows have an owner. */
@@ -64,14 +65,16 @@ sealed interface Link {
   }
 
   /** A column of this table, and the column of the target that it joins. */
-  record Pair(Column own, Column other, ValueType type) {}
+  record Pair(Column own, Column other, ValueType type) {
+    static final Comparator<Pair> ORDER = Comparator.comparing(pair -> pair.other.name());
+  }
 
   /** A join to another personal table, whose rows' owners are this table's rows' owners. */
   record Via(
       PersonalTable table, int number, PersonalTable target, List<Pair> pairs, List<Column> cutBy)
       implements Link {
     public Via {
-      pairs = pairs.stream().sorted(Comparator.comparing(pair -> pair.other.name())).toList();
+      pairs = pairs.stream().sorted(Pair.ORDER).toList();
     }
 
     @Override
@@ -79,16 +82,34 @@ sealed interface Link {
       return pairs.stream().map(Pair::own).toList();
     }
 
-    /** Marks its recorded keys. All joins to the same columns share them, later ones too. */
-    String kind() {
-      return "key %d %s"
-          .formatted(target.id, Quote.list(pairs, pair -> pair.other.sql() + pair.type.folding()));
+    /** How its keys are recorded. All joins to the same columns share them, later ones too. */
+    KeyForm form() {
+      return KeyForm.present(this);
     }
 
-    /** What the row's join key is filed under. */
-    String key(String row) {
-      return KeyedHash.key(
-          kind(), pairs.stream().map(pair -> pair.type.canonical(pair.own.in(row))).toList());
+    /** That, and the forms in which they were recorded before a column was changed. */
+    List<KeyForm> forms() {
+      return Stream.concat(
+              Stream.of(form()),
+              target.rule.kinds().stream().flatMap(kind -> KeyForm.earlier(this, kind).stream()))
+          .distinct()
+          .toList();
+    }
+
+    /** That an entry of {@code cenotaph.key} or {@code cenotaph.former} is for the row's key. */
+    String files(String entry, String row) {
+      return KeyForm.matches(forms(), entry + ".hash", row);
+    }
+
+    /** A select list with the key of a row of the target, named as the link's own columns. */
+    String keyOf(String targetRow) {
+      return Quote.list(
+          pairs, pair -> pair.type.cast(pair.other.in(targetRow)) + " AS " + pair.own.sql());
+    }
+
+    /** That a row of the table has the key. */
+    String sameKey(String row, String key) {
+      return Quote.all(pairs, pair -> pair.type.equal(pair.own, row, pair.own.in(key)));
     }
   }
 }

@@ -41,14 +41,28 @@ final class OwnedRows {
         link -> {
           List<Link> earlier = table.links.subList(0, link.number() - 1);
           return "SELECT %s %s AND NOT %s AND %s"
-              .formatted(
-                  fields.apply(link),
-                  from(link, relation),
-                  Quote.any(
-                      earlier,
-                      each -> "(%s AND %s) IS TRUE".formatted(owns(each, "t"), acts(each))),
-                  condition);
+              .formatted(fields.apply(link), from(link, relation), givenByAny(earlier), condition);
         });
+  }
+
+  /** What to add to that query for the other rows that are yet to be anonymized, each once. */
+  String shared(PersonalTable table, String fields) {
+    List<Link.Via> links = Shares.links(table);
+    return Quote.join(
+        links,
+        "",
+        link ->
+            " UNION ALL SELECT %s %s AND NOT %s AND NOT %s"
+                .formatted(
+                    fields,
+                    Shares.from(claims, link),
+                    givenByAny(table.links),
+                    Quote.any(
+                        links.subList(0, links.indexOf(link)), each -> Shares.owed(claims, each))));
+  }
+
+  private String givenByAny(List<Link> links) {
+    return Quote.any(links, link -> "(%s AND %s) IS TRUE".formatted(owns(link, "t"), acts(link)));
   }
 
   /** FROM and WHERE clauses for the rows that one link gives. */
@@ -75,29 +89,34 @@ final class OwnedRows {
           WHERE h.subject = w.subject AND h.kind = %s AND h.hash >= decode(w."from", 'hex') ORDER BY hash
         ) k WHERE %s OFFSET 0) k, %s t WHERE %s AND %s AND %s"""
         .formatted(
-            hinted(link),
-            Quote.text(link.kind()),
+            link.form().columns("h.key"),
+            Quote.text(link.form().kind()),
             byRow ? "true" : owns(link, "k"),
             relation,
-            sameKey(link, "t", "k"),
+            link.sameKey("t", "k"),
             byRow ? owns(link, "t") : "true",
             acts(link));
   }
 
-  /** The join keys of the subject's rows in the link's target, named as the link's own columns. */
+  /** The join keys that the subject has, or has left, named as the link's own columns. */
   String joinedKeys(Link.Via link) {
     PersonalTable target = link.target();
     return Quote.join(
-        target.links,
-        " UNION ",
-        each -> {
-          String row = claims.alias();
-          String key =
-              Quote.list(
-                  link.pairs(),
-                  pair -> pair.type().cast(pair.other().in(row)) + " AS " + pair.own().sql());
-          return "SELECT DISTINCT " + key + " " + candidates(each, target.name, row);
-        });
+            target.links,
+            " UNION ",
+            each -> {
+              String row = claims.alias();
+              return "SELECT DISTINCT "
+                  + link.keyOf(row)
+                  + " "
+                  + candidates(each, target.name, row);
+            })
+        + Quote.join(
+            link.forms(),
+            "",
+            form ->
+                " UNION SELECT %s FROM cenotaph.former f WHERE %s AND f.generation <= w.through"
+                    .formatted(form.columns("f.key"), JoinKeys.ofSubject("f", form)));
   }
 
   private String candidates(Link link, String relation, String row) {
@@ -119,26 +138,13 @@ final class OwnedRows {
   /** The joined rows may be swept already, and then only the hints know their keys. */
   private String keys(Link.Via link) {
     return "%s UNION SELECT %s FROM cenotaph.hint h WHERE h.subject = w.subject AND h.kind = %s"
-        .formatted(joinedKeys(link), hinted(link), Quote.text(link.kind()));
-  }
-
-  private static String hinted(Link.Via link) {
-    return Quote.list(
-        link.pairs(),
-        pair ->
-            pair.type().cast("h.key[" + (link.pairs().indexOf(pair) + 1) + "]")
-                + " AS "
-                + pair.own().sql());
+        .formatted(joinedKeys(link), link.form().columns("h.key"), Quote.text(link.form().kind()));
   }
 
   private String joining(Link.Via link, String keys, String relation, String row) {
     String key = claims.alias();
     return "FROM (%s) %s, %s %s WHERE %s"
-        .formatted(keys, key, relation, row, sameKey(link, row, key));
-  }
-
-  private static String sameKey(Link.Via link, String row, String key) {
-    return Quote.all(link.pairs(), pair -> pair.type().equal(pair.own(), row, pair.own().in(key)));
+        .formatted(keys, key, relation, row, link.sameKey(row, key));
   }
 
   private String owns(Link link, String row) {

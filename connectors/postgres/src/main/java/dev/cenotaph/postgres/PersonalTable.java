@@ -40,6 +40,10 @@ final class PersonalTable {
     return column;
   }
 
+  boolean has(String columnName) {
+    return columns.containsKey(columnName);
+  }
+
   List<Link.Direct> directLinks() {
     return links.stream()
         .filter(Link.Direct.class::isInstance)

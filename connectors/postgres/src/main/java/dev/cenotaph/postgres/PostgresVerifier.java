@@ -59,7 +59,9 @@ final class PostgresVerifier implements Inspector {
           for (PersonalTable table : schema.tables) {
             targets.query(
                 sql,
-                COUNT.formatted(owned.select(table, table.name, link -> "1", "true")),
+                COUNT.formatted(
+                    owned.select(table, table.name, link -> "1", "true")
+                        + owned.shared(table, "1")),
                 row -> rows[row.getInt(1)] += row.getLong(2));
           }
           return rows;
@@ -85,8 +87,24 @@ final class PostgresVerifier implements Inspector {
                   .filter(n -> findings.get(n).getRows() == 0)
                   .mapToObj(n -> list.get(n).subject())
                   .toArray(String[]::new));
+          settleShares(sql, list, findings);
           return findings;
         });
+  }
+
+  private static void settleShares(Sql sql, List<Target> list, List<Finding> findings)
+      throws SQLException {
+    Targets done =
+        Targets.of(
+            IntStream.range(0, list.size())
+                .filter(n -> findings.get(n).getRows() + findings.get(n).getRetainedCount() == 0)
+                .mapToObj(list::get)
+                .toList());
+    for (Link.Via link : Schema.read(sql).viaLinks()) {
+      if (Shares.anonymizes(link) && !link.table().rule.stamped()) {
+        done.run(sql, Shares.settle(link));
+      }
+    }
   }
 
   @Override
@@ -111,14 +129,15 @@ final class PostgresVerifier implements Inspector {
       throws SQLException {
     List<Finding.Builder> findings =
         targets.list().stream().map(each -> Finding.newBuilder()).toList();
-    Claims claims = new Claims();
+    Claims claims = Claims.sparingOthersUndated();
     OwnedRows left = new OwnedRows(claims, OwnedRows.Scope.LEFT);
     Retention retention = new Retention(schema, claims, false);
     for (PersonalTable table : schema.tables) {
       String due = retention.due(table, "t") + " AS due";
       targets.query(
           sql,
-          LEFT.formatted(left.select(table, table.name, link -> due, "true")),
+          LEFT.formatted(
+              left.select(table, table.name, link -> due, "true") + left.shared(table, due)),
           row -> {
             Finding.Builder finding = findings.get(row.getInt(1));
             if (row.getLong(3) > 0) {

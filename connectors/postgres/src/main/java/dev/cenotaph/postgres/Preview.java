@@ -19,7 +19,7 @@ final class Preview {
   private Preview() {}
 
   static SubjectPreview of(Sql sql, Schema schema, Targets subject) throws SQLException {
-    Claims now = new Claims();
+    Claims now = Claims.sparingOthersUndated();
     Claims after = now.without("w.subject");
     OwnedRows owned = new OwnedRows(now, OwnedRows.Scope.BOTH);
     Retention retention = new Retention(schema, after, true);
@@ -28,7 +28,7 @@ final class Preview {
       String fields =
           "%s AS changed, %s AS shared, %s AS due"
               .formatted(
-                  after.anyPending(table, "t"),
+                  table.anonymized().isEmpty() ? after.anyPending(table, "t") : "true",
                   after.anyLive(table.links, "t"),
                   retention.due(table, "t"));
       subject.query(

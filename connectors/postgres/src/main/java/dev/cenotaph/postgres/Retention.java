@@ -87,8 +87,11 @@ final class Retention {
       starts.add(
           "(SELECT max(f.erased_at) FROM (%s) claim JOIN cenotaph.fence f USING (subject))"
               .formatted(
-                  Quote.join(
-                      table.links, " UNION ALL ", link -> "(" + claims.of(link, row) + ")")));
+                  claims.all(table, row)
+                      + Quote.join(
+                          Shares.links(table),
+                          "",
+                          link -> " UNION ALL " + Shares.of(claims, link, row))));
     }
     starts.add("now()");
     // The bounds keep an infinite date from becoming no time at all.

@@ -26,7 +26,7 @@ final class Rewrite implements Purger {
       """
       DELETE FROM pg_statistic WHERE starelid IN (SELECT relation FROM cenotaph.member UNION
         SELECT indexrelid FROM pg_index JOIN cenotaph.member ON relation = indrelid
-        UNION SELECT 'cenotaph.hint'::regclass);
+        UNION VALUES ('cenotaph.hint'::regclass), ('cenotaph.former'));
       DELETE FROM pg_statistic_ext_data WHERE stxoid IN (
         SELECT oid FROM pg_statistic_ext JOIN cenotaph.member ON relation = stxrelid)""";
 
@@ -73,7 +73,8 @@ final class Rewrite implements Purger {
             throttle.rest();
             sql.script("VACUUM (FULL) " + table.name());
           }
-          sql.script("VACUUM (FULL) cenotaph.hint, pg_statistic, pg_statistic_ext_data");
+          sql.script(
+              "VACUUM (FULL) cenotaph.hint, cenotaph.former, pg_statistic, pg_statistic_ext_data");
           overwriteLog(sql, throttle);
           return true;
         });

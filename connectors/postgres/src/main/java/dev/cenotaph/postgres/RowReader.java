@@ -21,10 +21,12 @@ import java.util.function.Predicate;
 final class RowReader {
   private static final int PAGE_BYTES = 4 << 20;
   private static final int INLINE_BYTES = 8 << 20;
+  private static final String CATALOG = "pg_catalog";
 
   private static final String KEY_COLUMNS =
       """
-      SELECT quote_ident(attname), format_type(atttypid, atttypmod)
+      SELECT quote_ident(attname), format_type(atttypid, atttypmod),
+        (SELECT opcnamespace::regnamespace FROM pg_opclass WHERE oid = indclass[n - 1])
       FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
       WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts
         AND attrelid = indrelid AND attnum = number ORDER BY n""";
@@ -38,7 +40,12 @@ final class RowReader {
   private static final String LIVE_GENERATION =
       "coalesce((SELECT generation FROM cenotaph.fence f WHERE f.subject = w.subject), 1)";
 
-  private record KeyPart(String name, String type) {}
+  /** {@code schema} is where the operators are that order it. */
+  private record KeyPart(String name, String type, String schema) {
+    String compared(String comparison) {
+      return "t.%s OPERATOR(%s.%s) ?::%s".formatted(name, schema, comparison, type);
+    }
+  }
 
   /** One subject's rows whose keys compare so with {@code key}, or all if it is empty. */
   private record Range(String subject, String comparison, List<String> key, int limit) {}
@@ -89,18 +96,19 @@ final class RowReader {
   private static void read(Sql sql, Table table, Range range, Predicate<Row> wantsMore)
       throws SQLException {
     List<KeyPart> key =
-        sql.list(KEY_COLUMNS, row -> new KeyPart(row.getString(1), row.getString(2)), table.oid());
+        sql.list(
+            KEY_COLUMNS,
+            row -> new KeyPart(row.getString(1), row.getString(2), row.getString(3)),
+            table.oid());
     if (key.isEmpty()) {
-      key.add(new KeyPart("ctid", "tid"));
+      key.add(new KeyPart("ctid", "tid", CATALOG));
     }
     String order = Quote.list(key, part -> "t." + part.name);
     List<Object> values = new ArrayList<>();
     String bound = "true";
     if (!range.key.isEmpty()) {
       checkArgument(range.key.size() == key.size() + 1, "That is no key of %s", table.name());
-      values.addAll(range.key.subList(1, range.key.size()));
-      String given = Quote.list(key, part -> "?::" + part.type);
-      bound = "(%s) %s (%s)".formatted(order, range.comparison, given);
+      bound = bound(key, range.comparison, range.key.subList(1, range.key.size()), values);
     }
     values.add(range.limit);
     PersonalTable root = table.root();
@@ -142,6 +150,36 @@ final class RowReader {
                   .build());
         },
         values);
+  }
+
+  /**
+   * That a row's key compares so with the given one, whose parts it adds to {@code values}. A
+   * comparison of whole keys finds only the built-in operators, so citext would be compared as
+   * text.
+   */
+  private static String bound(
+      List<KeyPart> key, String comparison, List<String> given, List<Object> values) {
+    if (key.stream().allMatch(part -> part.schema.equals(CATALOG))) {
+      values.addAll(given);
+      return "(%s) %s (%s)"
+          .formatted(
+              Quote.list(key, part -> "t." + part.name),
+              comparison,
+              Quote.list(key, part -> "?::" + part.type));
+    }
+    KeyPart first = key.get(0);
+    values.add(given.get(0));
+    if (key.size() == 1) {
+      return first.compared(comparison);
+    }
+    String start = first.compared("=") + " AND (";
+    if (comparison.equals(">")) {
+      values.add(given.get(0));
+      start = first.compared(">=") + " AND (" + first.compared(">") + " OR ";
+    }
+    return start
+        + bound(key.subList(1, key.size()), comparison, given.subList(1, given.size()), values)
+        + ")";
   }
 
   private static List<String> parse(String key) {

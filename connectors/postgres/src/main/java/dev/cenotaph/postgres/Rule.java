@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
@@ -16,15 +17,40 @@ import java.util.stream.Stream;
  * @param identity the columns that tell one row from another: its primary key, or one that was
  *     added
  * @param stamped each row has the position of the fence log at which it was written
+ * @param types how each column that decides whose a row is was compared and hashed. Format 2 has
+ *     none.
+ * @param kinds those under which the table's join keys have been recorded so far
+ * @param renamed the present names of its joined columns, by the names that they had
  */
 record Rule(
     PostgresConfig.Listed listed,
     Map<String, String> generations,
     List<String> identity,
-    boolean stamped) {
+    boolean stamped,
+    Map<String, ValueType> types,
+    List<String> kinds,
+    Map<String, String> renamed) {
   static final String GENERATION = "cenotaph_generation";
   static final Column STAMP = Column.added("cenotaph_since", "bigint");
   static final Column ROW_ID = Column.added("cenotaph_row", "uuid");
+
+  Rule {
+    types = requireNonNullElse(types, Map.of());
+    kinds = requireNonNullElse(kinds, List.of());
+    renamed = requireNonNullElse(renamed, Map.of());
+  }
+
+  /** With none of what depends on the other tables. */
+  static Rule draft(
+      PostgresConfig.Listed listed, Map<String, String> generations, List<String> identity) {
+    return new Rule(listed, generations, identity, false, Map.of(), List.of(), Map.of());
+  }
+
+  /** Whether the column's values are no longer compared and hashed as they were. */
+  boolean retyped(Column column) {
+    ValueType was = types.get(column.name());
+    return was != null && !was.equals(ValueType.of(column));
+  }
 
   static Rule parse(String json) {
     return Json.parse(json.getBytes(UTF_8), Rule.class);

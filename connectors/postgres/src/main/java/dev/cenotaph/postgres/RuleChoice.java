@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the file's entries into rules, and keeps what an earlier attach decided. */
@@ -60,27 +63,54 @@ final class RuleChoice {
       checkArgument(listed.add(entry.oid()), "%s is listed twice", table.name());
       entries.add(entry);
     }
-    Schema unstamped = new Schema(sql, entries);
-    List<Schema.Entry> stamped = new ArrayList<>();
-    for (PersonalTable table : unstamped.tables) {
+    Schema draft = new Schema(sql, entries);
+    KeyHistory history = new KeyHistory(sql, draft, this);
+    List<Schema.Entry> chosen = new ArrayList<>();
+    for (PersonalTable table : draft.tables) {
       Rule rule = table.rule;
-      // Under a foreign key the joined row is kept too, so that nobody else can take its key.
-      boolean stamp =
-          table.keep() != null && !table.viaLinks().stream().allMatch(unstamped::enforced);
-      checkArgument(
-          !stamp || mayAddColumns(rule.listed()),
-          "%s needs the column %s to keep rows that have no foreign key to their owner, and"
-              + " that would break code which copies its whole rows",
-          table.name,
-          Rule.STAMP.name());
-      stamped.add(
+      Map<String, ValueType> types = new TreeMap<>();
+      Stream.of(table.judgedColumns(), draft.joinedColumns(table), table.identity())
+          .flatMap(Collection::stream)
+          .forEach(column -> types.put(column.name(), ValueType.of(column)));
+      chosen.add(
           new Schema.Entry(
               table.id,
               table.oid,
               table.name,
-              new Rule(rule.listed(), rule.generations(), rule.identity(), stamp)));
+              new Rule(
+                  rule.listed(),
+                  rule.generations(),
+                  rule.identity(),
+                  stamps(draft, table),
+                  types,
+                  history.kinds(table),
+                  history.renamed(table))));
     }
-    return new Schema(sql, stamped);
+    return new Schema(sql, chosen);
+  }
+
+  /** Whether its rows must say when they were written, because they can outlast an erasure. */
+  private boolean stamps(Schema draft, PersonalTable table) throws SQLException {
+    if (table.viaLinks().isEmpty()) {
+      return false;
+    }
+    Schema.Entry was = earlier(table.oid, table.name);
+    if (was != null && was.rule().stamped()) {
+      return true;
+    }
+    // Under a foreign key the joined row is kept too, so that nobody else can take its key.
+    boolean loose = !table.viaLinks().stream().allMatch(draft::enforced);
+    boolean mayAdd = mayAddColumns(table.rule.listed());
+    checkArgument(
+        mayAdd || !loose || table.keep() == null,
+        "%s needs the column %s to keep rows that have no foreign key to their owner, and"
+            + " that would break code which copies its whole rows",
+        table.name,
+        Rule.STAMP.name());
+    return mayAdd
+        && ((loose && new Retention(draft, new Claims(), false).mayKeep(table))
+            || table.viaLinks().stream()
+                .anyMatch(link -> Shares.anonymizes(link) && draft.mayShare(link)));
   }
 
   Schema.@Nullable Entry earlier(long oid, String name) {
@@ -134,8 +164,14 @@ final class RuleChoice {
     }
 
     List<String> identity = List.of();
+    // Generations are filed under it, even if it is empty.
+    boolean mayStayEmpty =
+        table.anonymize() == null
+            && table.keep() == null
+            && was != null
+            && was.rule().generations().size() < was.rule().listed().subject().size();
     if (was != null
-        && !was.rule().identity().isEmpty()
+        && (mayStayEmpty || !was.rule().identity().isEmpty())
         && columns.keySet().containsAll(was.rule().identity())) {
       identity = was.rule().identity();
     } else if (table.anonymize() != null && found.key.isEmpty()) {
@@ -148,7 +184,7 @@ final class RuleChoice {
         was == null ? ++lastId : was.id(),
         found.oid,
         found.name,
-        new Rule(listed, generations, identity, false));
+        Rule.draft(listed, generations, identity));
   }
 
   /** The first subject column has the plain name. */

@@ -135,7 +135,7 @@ final class Schema {
    */
   void requireCurrent(Sql sql) throws SQLException {
     sql.searchPath("pg_catalog, pg_temp");
-    if (differsFrom(read(sql))) {
+    if (differsFrom(read(sql)) || !sql.holds("SELECT cenotaph_private.sweep_was_watched()")) {
       throw new SQLException("The tables changed during the sweep");
     }
   }
@@ -158,12 +158,22 @@ final class Schema {
     return tables.stream().flatMap(table -> table.viaLinks().stream()).toList();
   }
 
+  List<Link.Via> linksTo(PersonalTable target) {
+    return viaLinks().stream().filter(link -> link.target() == target).toList();
+  }
+
+  /** Whether the link can give one row several owners. */
+  boolean mayShare(Link.Via link) {
+    PersonalTable target = link.target();
+    return !enforced(link)
+        || target.links.size() > 1
+        || target.viaLinks().stream().anyMatch(this::mayShare);
+  }
+
   /** The table's columns that other tables join. */
   Set<Column> joinedColumns(PersonalTable table) {
     Set<Column> joined = new LinkedHashSet<>();
-    viaLinks().stream()
-        .filter(link -> link.target() == table)
-        .forEach(link -> link.pairs().forEach(pair -> joined.add(pair.other())));
+    linksTo(table).forEach(link -> link.pairs().forEach(pair -> joined.add(pair.other())));
     return joined;
   }
 

@@ -15,7 +15,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /** One connection, which is never opened again. Threads take turns at its transactions. */
@@ -109,13 +108,11 @@ final class Sql implements Closeable {
   }
 
   /**
-   * For the rest of the transaction; null gives the role's own. At a SET of the search path, the
-   * driver would throw away every statement that it has prepared.
+   * For the rest of the transaction. At a SET of the search path, the driver would throw away every
+   * statement that it has prepared.
    */
-  void searchPath(@Nullable String path) throws SQLException {
-    run(
-        "SELECT pg_catalog.set_config('search_path', ?::pg_catalog.text, true)",
-        new Object[] {path});
+  void searchPath(String path) throws SQLException {
+    run("SELECT pg_catalog.set_config('search_path', ?::pg_catalog.text, true)", path);
   }
 
   /** Undoes part of {@link #followIndexes}. */

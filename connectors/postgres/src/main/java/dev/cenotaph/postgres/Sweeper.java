@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import dev.cenotaph.participant.Target;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * in which it has found no row, because even that can fail.
  */
 final class Sweeper {
-  /** What the team's own triggers expect. The agent still bypasses row-level security. */
-  private static final String SWEEPING =
-      "SET LOCAL cenotaph.sweeping = on; SET LOCAL row_security = on";
-
   /** A row that someone else has locked waits for the next try, so that other subjects need not. */
   private static final String LOCK =
       """
@@ -61,7 +58,7 @@ final class Sweeper {
   private final boolean resumed;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Target, Long> changed = new HashMap<>();
-  private final Claims claims = new Claims();
+  private final Claims claims = Claims.sparingUndated();
   private final OwnedRows left;
   private final Retention retention;
 
@@ -83,13 +80,15 @@ final class Sweeper {
    * Returns how many of each target's rows were deleted, anonymized or left to their other owners.
    */
   Map<Target, Long> sweep() throws SQLException {
-    sql.script(SWEEPING);
-    sql.searchPath(null);
+    sql.run("SELECT cenotaph_private.begin_sweep(?)", (Object) targets.subjects());
     for (PersonalTable table : schema.tables) {
       if (table.anonymizes() || table.links.size() > 1) {
         for (Link link : table.links) {
           cut(link);
         }
+      }
+      for (Link.Via link : Shares.links(table)) {
+        anonymizeShared(link);
       }
     }
     for (SweepOrder.Step step : SweepOrder.of(schema)) {
@@ -107,6 +106,8 @@ final class Sweeper {
     }
     CoOwners.redeem(sql, schema, open(this::room, targets.from()))
         .forEach((target, rows) -> changed.merge(target, rows, Long::sum));
+    // A deferred trigger would run at the commit, after the checks and under another search path.
+    sql.script("SET CONSTRAINTS ALL IMMEDIATE");
     return changed;
   }
 
@@ -124,15 +125,41 @@ final class Sweeper {
     PersonalTable table = link.table();
     String stays = table.anonymizes() ? "true" : hasAnotherOwner(link);
     List<String> changes = new ArrayList<>();
-    table.nulledWith(link).forEach(column -> changes.add(column.sql() + " = NULL"));
     if (link instanceof Link.Direct direct && direct.generation() != null) {
       changes.add(direct.generation().sql() + " = 1");
     }
-    for (var part : LockedRow.byTable(lock("cut", link, stays, this::room)).entrySet()) {
+    empty(
+        table,
+        lock("cut", link, stays, this::room),
+        table.nulledWith(link),
+        changes,
+        claimsEndedWith(link));
+  }
+
+  /** The rows keep their key, which is still a live subject's. */
+  private void anonymizeShared(Link.Via link) throws SQLException {
+    PersonalTable table = link.table();
+    String query = LOCK.formatted("''", Shares.from(claims, link), due(link), "true");
+    List<LockedRow> rows =
+        distinct(locked(open(this::room, targets.from()), query, new HashMap<>()));
+    empty(table, rows, table.anonymized(), List.of(), Shares.of(claims, link, "t"));
+  }
+
+  /** Sets columns to null. {@code ended} is a query for the claims to {@code t} which that ends. */
+  private void empty(
+      PersonalTable table,
+      List<LockedRow> locked,
+      Collection<Column> nulled,
+      List<String> more,
+      String ended)
+      throws SQLException {
+    List<String> changes = new ArrayList<>(more);
+    nulled.forEach(column -> changes.add(column.sql() + " = NULL"));
+    for (var part : LockedRow.byTable(locked).entrySet()) {
       String name = part.getKey().name();
       List<LockedRow> rows = part.getValue();
       Object places =
-          table.anonymizes() ? noteAnonymized(link, name, rows) : LockedRow.places(rows);
+          table.anonymizes() ? noteAnonymized(table, name, rows, ended) : LockedRow.places(rows);
       if (!changes.isEmpty()) {
         String update =
             "UPDATE ONLY %s t SET %s WHERE %s RETURNING %s"
@@ -140,8 +167,7 @@ final class Sweeper {
                     name,
                     String.join(", ", changes),
                     LockedRow.AT_PLACES,
-                    Quote.all(
-                        table.nulledWith(link), column -> "num_nulls(" + column.in("t") + ") = 1"));
+                    Quote.all(nulled, column -> "num_nulls(" + column.in("t") + ") = 1"));
         List<Boolean> emptied = sql.list(update, row -> row.getBoolean(1), places);
         if (emptied.size() < rows.size() || emptied.contains(false)) {
           throw new SQLException(
@@ -169,8 +195,8 @@ final class Sweeper {
   }
 
   /** Files the rows under their erased owners, and returns their places. */
-  private Object noteAnonymized(Link link, String name, List<LockedRow> rows) throws SQLException {
-    PersonalTable table = link.table();
+  private Object noteAnonymized(
+      PersonalTable table, String name, List<LockedRow> rows, String ended) throws SQLException {
     Object places = LockedRow.places(rows);
     if (table.identity().contains(Rule.ROW_ID)) {
       String identify =
@@ -184,7 +210,7 @@ final class Sweeper {
             KeyedHash.of(table.anonymizedKey("t")),
             Quote.text(table.anonymizedKind()),
             name,
-            claimsEndedWith(link),
+            ended,
             LockedRow.AT_PLACES),
         places);
     return places;
@@ -204,6 +230,8 @@ final class Sweeper {
                 .formatted(claims.of(other, "t"), claims.anyLive(table.links, "t")));
       }
     }
+    Shares.links(table)
+        .forEach(via -> ended.append(" UNION ALL ").append(Shares.of(claims, via, "t")));
     return ended.toString();
   }
 

@@ -17,8 +17,7 @@ final class Sweeps {
   private static final String INSERTED_ELSEWHERE =
       """
       SELECT format('%I.%I', schemaname, relname), n_tup_ins FROM pg_catalog.pg_stat_xact_user_tables
-      WHERE (SELECT cenotaph_private.sweep_runs_triggers()
-          OR EXISTS (SELECT FROM pg_catalog.pg_rewrite JOIN cenotaph.member ON relation = ev_class))
+      WHERE (SELECT cenotaph_private.sweep_runs_triggers())
         AND n_tup_ins > 0 AND schemaname <> 'cenotaph' AND relid NOT IN (SELECT relation FROM cenotaph.member)
         AND coalesce(pg_partition_root(relid), relid)::text NOT IN (TABLE cenotaph.accepted)""";
 

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /** The functions that one table's policy and triggers call. */
 final class TableFunctions {
-  private static final String AS_OWNER =
+  static final String AS_OWNER =
       "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off";
 
   private final Schema schema;
@@ -22,8 +22,17 @@ final class TableFunctions {
 
   /** A call that gives the best claim to a row by any link, as JSON, or null if it has none. */
   static String bestClaim(PersonalTable table, String row) {
-    return "%s(0, %s, true)"
-        .formatted(table.object("owner"), Quote.list(table.judgedColumns(), c -> c.in(row)));
+    return bestClaim(table, 0, row);
+  }
+
+  /** The same by one link. */
+  static String bestClaim(Link link, String row) {
+    return bestClaim(link.table(), link.number(), row);
+  }
+
+  private static String bestClaim(PersonalTable table, int link, String row) {
+    return "%s(%d, %s, true)"
+        .formatted(table.object("owner"), link, Quote.list(table.judgedColumns(), c -> c.in(row)));
   }
 
   /** A call that says whether a row has a live claim, and may miss one. */
@@ -119,9 +128,16 @@ final class TableFunctions {
     return rowTest("dated", UndatedRows.shows(table, "t"));
   }
 
-  /** Plain "character" would mean one character in a cast. */
-  private static String parameterType(Column column) {
-    return column.type().equals("character") ? "bpchar" : column.type();
+  /**
+   * Plain "character" would mean one character in a cast. The widest integer lets a script that was
+   * planned before a column is widened run after it.
+   */
+  static String parameterType(Column column) {
+    return switch (column.type()) {
+      case "character" -> "bpchar";
+      case "smallint", "integer" -> "bigint";
+      default -> column.type();
+    };
   }
 
   /** The same for one link, in the form that the link to the database can ask. */
@@ -160,7 +176,7 @@ final class TableFunctions {
     return "%s_%d_%d".formatted(topic, link.table().id, link.number());
   }
 
-  private static String question(String topic, Link link, String answer) {
+  static String question(String topic, Link link, String answer) {
     return function(
         "cenotaph_rules.ask_" + questionName(topic, link) + "(jsonb) RETURNS text",
         "",
@@ -168,30 +184,52 @@ final class TableFunctions {
   }
 
   /**
-   * Stops a trigger of the team's, set off by a sweep, from doing what the sweep itself may not.
+   * Stops a trigger, rule or key of the team's, set off by a sweep, from doing what the sweep
+   * itself may not. An update of a kept row is left out, or a running total would block the
+   * erasure.
    */
   private String spare() {
-    String erased =
-        Quote.any(
-            table.links,
-            link ->
-                """
-                EXISTS (SELECT FROM (%s) c
-                  WHERE NOT (c.standing AND cenotaph_private.current(c.subject, c.generation)))"""
-                    .formatted(claims.of(link, "OLD")));
+    Claims sparing = Claims.sparingUndated();
+    String anonymized =
+        table.anonymizes()
+            ? """
+            EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s
+              AND (NOT " live" OR k.xmin = pg_current_xact_id()::xid))"""
+                .formatted(KeyedHash.of(table.anonymizedKey("OLD")))
+            : "false";
     return function(
         table.object("spare") + "() RETURNS trigger",
         AS_OWNER,
         """
+        DECLARE
+          " live" boolean := %s;
+          " erased" boolean := %s;
+          " kept" boolean := CASE WHEN " erased" THEN %s ELSE false END;
         BEGIN
-          IF NOT %s OR (TG_OP = 'DELETE' AND (%b OR %s -> 'live' = 'true')) THEN
-            RAISE 'a trigger would %% a row of %% that this erasure must leave as it is',
-              lower(TG_OP), TG_RELID::regclass;
+          IF TG_OP = 'DELETE' AND " erased" AND NOT (%b OR " live" OR " kept") THEN
+            RETURN OLD;
+          ELSIF TG_OP = 'UPDATE' AND " kept" THEN
+            RETURN NULL;
+          ELSIF TG_OP = 'UPDATE' AND (" erased" OR %s) THEN
+            PERFORM cenotaph_private.note_move(to_jsonb(NEW));
+            RETURN NEW;
           END IF;
-          RETURN NULL;
+          RAISE 'a trigger, rule or key would %% a row of %% that this erasure must leave as it is',
+            lower(TG_OP), TG_RELID::regclass;
         END"""
             .formatted(
-                erased, table.anonymizes() || table.keep() != null, bestClaim(table, "OLD")));
+                sparing.anyLive(table.links, "OLD"),
+                Quote.any(
+                    table.links,
+                    link ->
+                        link instanceof Link.Via via && Shares.anonymizes(via)
+                            ? "%s OR EXISTS (%s)"
+                                .formatted(
+                                    sparing.dead(link, "OLD"), Shares.of(sparing, via, "OLD"))
+                            : sparing.dead(link, "OLD")),
+                new Retention(schema, sparing, false).kept(table, "OLD"),
+                table.anonymizes(),
+                anonymized));
   }
 
   /** Refuses to fill in an anonymized row again, and follows the row if its identity changes. */
@@ -209,11 +247,12 @@ final class TableFunctions {
           ELSIF TG_OP = 'DELETE' THEN
             -- An update that moves a row to another partition deletes it here.
             DELETE FROM cenotaph.key WHERE hash = " hash" AND NOT EXISTS (SELECT FROM %s t WHERE %s);
-          ELSIF %s AND NOT cenotaph_private.admit(" was".subject, " was".generation) THEN
             RETURN NULL;
-          ELSE
-            %s;
+          ELSIF %s AND NOT cenotaph_private.admit(" was".subject, " was".generation) THEN
+            -- The rest of the update may be a live owner's.
+            %s
           END IF;
+          %s;
           RETURN NEW;
         END"""
             .formatted(
@@ -221,6 +260,12 @@ final class TableFunctions {
                 table.name,
                 Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("OLD"))),
                 refilled(table),
+                Quote.join(
+                    table.nulled(),
+                    " ",
+                    c ->
+                        "IF num_nulls(OLD.%1$s) = 1 THEN NEW.%1$s := NULL; END IF;"
+                            .formatted(c.sql())),
                 table.identity().contains(Rule.ROW_ID)
                     ? "NEW.%1$s := OLD.%1$s".formatted(Rule.ROW_ID.sql())
                     : """

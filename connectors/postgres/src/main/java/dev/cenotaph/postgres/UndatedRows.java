@@ -7,14 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** A reopened subject's rows that may be from before its erasure. See undated.sql. */
+/** A live subject's rows that may be from before an erasure. See undated.sql. */
 final class UndatedRows {
   private static final String WAY_OUT =
       "As the agent's role, call cenotaph.rows_are_new or cenotaph.rows_are_old for each row of the"
           + " view cenotaph.undated. If a subject has both kinds, delete the old ones first";
 
   private static final String OF_SUBJECTS =
-      "SELECT relation::text FROM cenotaph.undated WHERE subject = ANY (?::text[]) ORDER BY 1 LIMIT 1";
+      """
+      SELECT relation::text FROM cenotaph.undated, (SELECT ?::text[]) asked (subjects)
+      WHERE (hidden AND subject = ANY (subjects)) OR predecessors && subjects ORDER BY 1 LIMIT 1""";
 
   private static final String BY_TABLE =
       "SELECT relation::text, count(*) FROM cenotaph.undated GROUP BY 1 ORDER BY 1";
@@ -25,7 +27,7 @@ final class UndatedRows {
   static void requireNone(Sql sql, String... subjects) throws SQLException, IOException {
     for (String table : sql.texts(OF_SUBJECTS, (Object) subjects)) {
       throw new IOException(
-          "%s has rows of this reopened subject that may be from before its erasure. %s"
+          "%s has rows that may be this subject's from before its erasure, or may be new. %s"
               .formatted(table, WAY_OUT));
     }
   }
@@ -38,7 +40,7 @@ final class UndatedRows {
             table ->
                 problems.put(
                     table.getKey(),
-                    "has rows of reopened subjects (%d) that may be from before their erasures, so they are hidden. %s"
+                    "has rows that may be from before an erasure, of subjects (%d) who were reopened or took an erased subject's key. %s"
                         .formatted(table.getValue(), WAY_OUT)));
     return problems;
   }
@@ -58,7 +60,7 @@ final class UndatedRows {
     Claims trusted =
         all.onlyWhere(
             subject ->
-                "NOT EXISTS (SELECT FROM cenotaph.undated \" u\" WHERE \" u\".attached = %d AND \" u\".subject = %s)"
+                "NOT EXISTS (SELECT FROM cenotaph.undated \" u\" WHERE \" u\".hidden AND \" u\".attached = %d AND \" u\".subject = %s)"
                     .formatted(table.id, subject));
     return "NOT %s OR %s"
         .formatted(
@@ -69,7 +71,36 @@ final class UndatedRows {
   /** The table's own parts of find_undated() and date_rows(). */
   static String functions(PersonalTable table) {
     return forEachLink(table, "find_undated", "name, regclass", UndatedRows::find)
-        + forEachLink(table, "date_rows", "name, text, bigint, boolean", UndatedRows::date);
+        + forEachLink(table, "date_rows", "name, text, bigint, boolean", UndatedRows::date)
+        + TableFunctions.function(
+            table.object("find_heirs") + "(regclass, boolean) RETURNS void",
+            "SET jit = off",
+            "#variable_conflict use_column\nBEGIN\n"
+                + Quote.join(table.viaLinks(), "", UndatedRows::findHeirs)
+                + "END");
+  }
+
+  /**
+   * Notes the live subjects who have rows under a key that an erased one had. The arguments are a
+   * partition or null, and whether to hide the rows. It reads all of them, if any key is recorded.
+   */
+  private static String findHeirs(Link.Via link) {
+    Claims claims = new Claims();
+    return """
+        IF EXISTS (SELECT FROM cenotaph.key WHERE kind IN (%s)) THEN
+          INSERT INTO cenotaph.undated_link AS u SELECT DISTINCT c.subject, c.generation, %d, '', k.subject, $2
+          FROM %s t, LATERAL (SELECT * FROM cenotaph.key k WHERE %s OFFSET 0) k, LATERAL (%s) c
+          WHERE ($1 IS NULL OR t.tableoid = $1) AND c.standing AND c.subject <> k.subject AND %s
+          ON CONFLICT ON CONSTRAINT undated_link_pkey DO UPDATE SET hidden = u.hidden OR $2;
+        END IF;
+        """
+        .formatted(
+            Quote.list(link.forms(), form -> Quote.text(form.kind())),
+            link.table().id,
+            link.table().name,
+            link.files("k", "t"),
+            claims.of(link, "t"),
+            claims.isLive("c"));
   }
 
   private static String forEachLink(
@@ -99,7 +130,7 @@ final class UndatedRows {
 
   /** A link with no column cannot mark a row as old, so it must have none that would show. */
   private static String date(Link link) {
-    String subject = "FROM cenotaph_private.reopened w WHERE w.subject = $2 AND w.generation = $3";
+    String subject = "FROM cenotaph_private.as_target($2, $3) w WHERE true";
     String ifOld =
         link.stated()
             ? ""

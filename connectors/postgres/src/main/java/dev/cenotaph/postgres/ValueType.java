@@ -12,6 +12,7 @@ import java.util.Set;
  */
 record ValueType(String name, String schema, String blindCollation) {
   private static final String CATALOG = "pg_catalog";
+  private static final String CITEXT = "/citext";
   private static final Set<String> NUMBERS = Set.of("bigint", "numeric");
   private static final Set<String> OTHER_IDS = Set.of("uuid", "text", "bpchar");
   private static final Set<String> TIMES =
@@ -107,8 +108,29 @@ record ValueType(String name, String schema, String blindCollation) {
     return "(" + text + ")::text COLLATE \"C\"";
   }
 
+  /** The same as it was while the column had this {@link #folding}. */
+  String canonical(String value, String folding) {
+    if (folding.equals(folding())) {
+      return canonical(value);
+    } else if (folding.equals(CITEXT)) {
+      return "lower(%s::text COLLATE pg_catalog.\"default\") COLLATE \"C\"".formatted(value);
+    }
+    return new ValueType("text", CATALOG, collationOf(folding)).canonical(value);
+  }
+
+  static String collationOf(String folding) {
+    return folding.isEmpty() || folding.equals(CITEXT) ? "" : folding.substring(1);
+  }
+
+  /** Whether every value of an earlier type is still one of this, with the same text. */
+  boolean includes(ValueType earlier) {
+    return name.equals(earlier.name)
+        || (isText() && earlier.holdsIds())
+        || (name.equals("numeric") && NUMBERS.contains(earlier.name));
+  }
+
   /** Names the way in which {@link #canonical} differs from the plain text, if it does. */
   String folding() {
-    return isCitext() ? "/citext" : blindCollation.isEmpty() ? "" : "/" + blindCollation;
+    return isCitext() ? CITEXT : blindCollation.isEmpty() ? "" : "/" + blindCollation;
   }
 }

@@ -13,6 +13,8 @@ final class WriteJudge {
   private static final String IS = " OPERATOR(pg_catalog.=) ";
   private static final String UPDATE = "TG_OP" + IS + "'UPDATE'";
 
+  private static final String INSERT = "TG_OP" + IS + "'INSERT'";
+
   private final Schema schema;
   private final PersonalTable table;
   private final Claims claims = new Claims();
@@ -29,8 +31,9 @@ final class WriteJudge {
           " observed" pg_catalog.int8;
           " shared" boolean := false;
           " context" pg_catalog.text;
+          " claim" pg_catalog.jsonb;
         BEGIN
-        %s  IF cenotaph.leased() AND cenotaph.sees_all() THEN
+        %s%s%s%s  IF cenotaph.leased() AND cenotaph.sees_all() THEN
             IF %s THEN
               RETURN NEW;
             END IF;
@@ -38,17 +41,157 @@ final class WriteJudge {
           IF %s AND cenotaph.sweeping() AND (pg_catalog.pg_trigger_depth()%s1 OR %s) THEN
             RETURN NEW;
           END IF;
-        %s%s%s  RETURN NEW;
+        %s%s%s%s  RETURN NEW;
         END"""
         .formatted(
+            passMoved(),
+            Quote.join(table.links, "", this::keepDeadClaim),
             stamp(),
+            dropOwnerlessCopy(),
             Quote.all(table.links, this::plainlyLive),
             UPDATE,
             IS,
             Quote.all(table.links, WriteJudge::unchanged),
             keyAction(),
             shared(),
-            Quote.join(table.links, "", this::judge));
+            Quote.join(table.links, "", this::judge),
+            noteMove());
+  }
+
+  private String passMoved() {
+    return table.links.size() == 1
+        ? ""
+        : """
+          IF TG_OP = 'INSERT' AND cenotaph_private.moved(to_jsonb(NEW)) THEN
+            RETURN NEW;
+          END IF;
+        """;
+  }
+
+  private String noteMove() {
+    return table.links.size() == 1
+        ? ""
+        : """
+          IF TG_OP = 'UPDATE' AND " shared" THEN
+            PERFORM cenotaph_private.note_move(to_jsonb(NEW));
+          END IF;
+        """;
+  }
+
+  /**
+   * What a sweep's triggers insert for nobody is about the erased row, and no sweep would find it.
+   */
+  private String dropOwnerlessCopy() {
+    return """
+          IF %s AND cenotaph.sweeping() THEN
+            IF %s IS NULL AND NOT cenotaph_private.moved(pg_catalog.to_jsonb(NEW)) THEN
+              RETURN NULL;
+            END IF;
+          END IF;
+        """
+        .formatted(INSERT, TableFunctions.bestClaim(table, "NEW"));
+  }
+
+  /**
+   * Only a sweep ends a dead claim. A live owner who changes that link does the sweep's work in the
+   * same update, and any other such update is refused.
+   */
+  private String keepDeadClaim(Link link) {
+    String steps = "IF NOT cenotaph_private.admit_claim(\" claim\") THEN RETURN NULL; END IF;";
+    if (table.links.size() > 1) {
+      String refuse = steps;
+      steps =
+          "IF cenotaph_private.dead(%s) THEN %s\n"
+              .formatted(TableFunctions.bestClaim(table, "OLD"), refuse);
+      if (link instanceof Link.Direct direct && direct.generation() != null) {
+        // The row is from before its owner's reopening, whatever generation the update states.
+        steps +=
+            "ELSIF %s THEN %s := %s;\n"
+                .formatted(
+                    same(link.columns()),
+                    direct.generation().in("NEW"),
+                    direct.generation().in("OLD"));
+      }
+      if (!table.nulledWith(link).isEmpty()) {
+        steps +=
+            "ELSIF %s OR %s THEN %s\nELSE %s"
+                .formatted(
+                    new Retention(schema, claims, false).kept(table, "OLD"),
+                    refills(link),
+                    refuse,
+                    anonymize() + CoOwners.creditClaim("\" claim\""));
+      }
+      steps += "END IF;";
+    }
+    return """
+          IF %s AND %s AND NOT %s
+              AND NOT (cenotaph.sweeping() AND pg_catalog.pg_trigger_depth()%s1) THEN
+            " claim" := %s;
+            IF cenotaph_private.dead(" claim") THEN
+              %s
+            END IF;
+          END IF;
+        """
+        .formatted(
+            UPDATE,
+            link.present("OLD"),
+            unchanged(link),
+            IS,
+            TableFunctions.bestClaim(link, "OLD"),
+            steps);
+  }
+
+  /** That the update writes a value which would be refused once the row has been anonymized. */
+  private String refills(Link link) {
+    return !table.anonymizes()
+        ? "false"
+        : Quote.any(
+            table.nulledWith(link),
+            column ->
+                "(num_nulls(%s) = 0 AND NOT %s)"
+                    .formatted(column.in("NEW"), same(List.of(column))));
+  }
+
+  /** Statements that anonymize the new row on account of the claim, if the table has that rule. */
+  private String anonymize() {
+    if (!table.anonymizes()) {
+      return "";
+    }
+    return Quote.join(table.anonymized(), "", column -> column.in("NEW") + " := NULL;\n")
+        + (table.identity().contains(Rule.ROW_ID)
+            ? "%1$s := coalesce(%1$s, gen_random_uuid());\n".formatted(Rule.ROW_ID.in("NEW"))
+            : "")
+        + """
+        INSERT INTO cenotaph.key VALUES (%s, " claim" ->> 'subject', (" claim" -> 'generation')::bigint, %s, 0)
+        ON CONFLICT DO NOTHING;
+        """
+            .formatted(
+                KeyedHash.of(table.anonymizedKey("NEW")), Quote.text(table.anonymizedKind()));
+  }
+
+  /**
+   * For a stale row that a sweep's trigger inserts or a subscriber applies. A subscriber is left
+   * with what the sweep would have left, had the row come in time.
+   */
+  private String drop(Link link) {
+    String drop =
+        "IF cenotaph_private.replicating() THEN %s END IF; RETURN NULL;"
+            .formatted(new KeyHolders(schema, table).noteDropped());
+    if (table.links.size() == 1 || link.cutBy().isEmpty()) {
+      return drop;
+    }
+    return """
+        IF " shared" AND cenotaph_private.replicating() THEN
+          " claim" := %s;
+          %s%s
+        ELSE
+          %s
+        END IF;"""
+        .formatted(
+            TableFunctions.bestClaim(link, "NEW"),
+            Quote.join(link.cutBy(), "", column -> column.in("NEW") + " := NULL;\n"),
+            "IF \" claim\" IS NOT NULL THEN " + anonymize() + " END IF;",
+            drop);
   }
 
   private String stamp() {
@@ -80,8 +223,8 @@ final class WriteJudge {
           + "NOT EXISTS (SELECT FROM cenotaph_private.fence f WHERE %s)".formatted(fenced);
     }
     Link.Via via = (Link.Via) link;
-    return "(NOT %s OR (%s AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)))"
-        .formatted(link.present("NEW"), claims.joinsLive(via, "NEW"), KeyedHash.of(via.key("NEW")));
+    return "(NOT %s OR (%s AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE %s)))"
+        .formatted(link.present("NEW"), claims.joinsLiveRow(via, "NEW"), via.files("k", "NEW"));
   }
 
   /**
@@ -104,7 +247,7 @@ final class WriteJudge {
         .formatted(UPDATE, same(deciding));
   }
 
-  /** A live owner may go on changing a row that still names an erased one. */
+  /** A live owner may go on changing a row that still names an erased one, and may leave it. */
   private String shared() {
     if (table.links.size() == 1) {
       return "";
@@ -112,9 +255,16 @@ final class WriteJudge {
     return """
           IF cenotaph.leased() THEN
             " shared" := coalesce(%s -> 'live' = 'true', false);
+            IF NOT " shared" AND TG_OP = 'UPDATE' AND %b THEN
+              " shared" := coalesce(%s -> 'live' = 'true', false);
+            END IF;
           END IF;
         """
-        .formatted(TableFunctions.bestClaim(table, "NEW"));
+        .formatted(
+            TableFunctions.bestClaim(table, "NEW"),
+            // Otherwise an erasure may have been completed that would have to take the row now.
+            table.links.stream().noneMatch(link -> link.cutBy().isEmpty()),
+            TableFunctions.bestClaim(table, "OLD"));
   }
 
   private String judge(Link link) {
@@ -153,15 +303,17 @@ final class WriteJudge {
     return """
             " observed" := cenotaph_private.observed(%1$s, %2$s);
             IF NOT cenotaph_private.admit(%1$s, " observed")%3$s THEN
-              RETURN NULL;
+              %5$s
+            ELSE
+              %4$s;
             END IF;
-            %4$s;
         """
         .formatted(
             subject,
             observed,
             link.type().caseBlind() ? " OR NOT " + admitSpelling(link, subject) : "",
-            generation == null ? fileGeneration(link) : generation.in("NEW") + " := \" observed\"");
+            generation == null ? fileGeneration(link) : generation.in("NEW") + " := \" observed\"",
+            drop(link));
   }
 
   /**
@@ -188,14 +340,19 @@ final class WriteJudge {
         .formatted(known, TableFunctions.questionName("spelling", link), subject);
   }
 
-  /** A kept row with the same key must not become a live one, though the insert will fail. */
+  /**
+   * A kept row with the same key must not become a live one, though the insert will fail. The lock
+   * waits for anyone who is deleting that row, and sees to it that the insert does fail.
+   */
   private String fileGeneration(Link.Direct link) {
     String taken =
         table.identity().isEmpty()
             ? "false"
-            : "TG_OP = 'INSERT' AND EXISTS (SELECT FROM %s t WHERE %s)"
+            : "TG_OP = 'INSERT' AND EXISTS (SELECT FROM %s t WHERE %s = %s AND %s FOR KEY SHARE)"
                 .formatted(
                     table.name,
+                    link.subject("t"),
+                    link.subject("NEW"),
                     Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("NEW"))));
     return """
         INSERT INTO cenotaph.key SELECT %s, %s, " observed", %s, 0
@@ -213,15 +370,16 @@ final class WriteJudge {
             ? "\" shared\""
             : "\" shared\" AND %s AND %s".formatted(UPDATE, unchanged(link));
     return """
-            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), %s, %s) THEN
-              RETURN NULL;
+            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), ARRAY[%s], %s) THEN
+              %s
             END IF;
         """
         .formatted(
             TableFunctions.questionName("owner", link),
             Quote.list(table.judgedColumns(), column -> column.in("NEW")),
-            KeyedHash.of(link.key("NEW")),
-            excused);
+            Quote.list(link.forms(), form -> form.hash("NEW")),
+            excused,
+            drop(link));
   }
 
   private static String unchanged(Link link) {
@@ -233,7 +391,7 @@ final class WriteJudge {
   }
 
   /** This compares the stored bytes, and takes two nulls for the same. */
-  private static String same(Collection<Column> columns) {
+  static String same(Collection<Column> columns) {
     return "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
         .formatted(Quote.list(columns, c -> c.in("OLD")), Quote.list(columns, c -> c.in("NEW")));
   }

@@ -81,6 +81,7 @@ UNION ALL
 SELECT tgrelid::regclass::text, format('has the trigger %I, which can change a row after it is judged; '
   'give it a name that sorts before zzz_cenotaph', tgname), true
 FROM pg_trigger WHERE tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled <> 'D' AND tgname > 'zzz_cenotaph'
+  AND tgname NOT IN ('zzz_cenotaph_key', 'zzz_cenotaph_rekey')
   AND tgrelid IN (SELECT oid FROM member)
 UNION ALL
 SELECT DISTINCT oid::regclass::text, format('lets others write to %s as %I, who bypasses row-level '

@@ -10,7 +10,9 @@ SELECT DISTINCT ON (k.oid) conname AS name, conrelid::regclass::text AS child_na
     WHEN p.relkind = 'p' THEN ARRAY(SELECT relation FROM tree WHERE confrelid = ANY (ancestors))::text
     ELSE ARRAY[confrelid]::text END AS parent_parts,
   pair.*, convalidated AND conrelid = coalesce(child.root, 0)
-    AND (c.relkind = 'p' OR NOT c.relhassubclass) AS enforced
+    AND (c.relkind = 'p' OR NOT c.relhassubclass)
+    -- A subscriber checks no key.
+    AND NOT EXISTS (SELECT FROM pg_subscription_rel JOIN tree t ON t.relation = srrelid WHERE t.root = child.root) AS enforced
 FROM pg_constraint k JOIN tree parent ON parent.relation = confrelid
 LEFT JOIN tree child ON child.relation = conrelid
 JOIN pg_class c ON c.oid = conrelid JOIN pg_class p ON p.oid = confrelid, LATERAL (

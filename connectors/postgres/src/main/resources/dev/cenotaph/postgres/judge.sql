@@ -82,6 +82,19 @@ BEGIN
   RETURN subject IS NULL OR (observed % 2 = 1 AND observed = cenotaph.generation(subject));
 END $$;
 
+-- Whether the best claim to a row is an erased subject's.
+CREATE OR REPLACE FUNCTION cenotaph_private.dead(claim jsonb) RETURNS boolean IMMUTABLE
+RETURN (claim -> 'live' = 'false') IS TRUE;
+
+-- An update that moves a row to another partition inserts it there, with no sign of where it came
+-- from. So an update that was allowed for what the row was before leaves a note for that insert.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_move(fields jsonb) RETURNS text
+RETURN set_config('cenotaph.moving', encode(sha256(convert_to(fields::text, 'UTF8')), 'hex'), true);
+
+CREATE OR REPLACE FUNCTION cenotaph_private.moved(fields jsonb) RETURNS boolean
+RETURN CASE WHEN current_setting('cenotaph.moving', true) <> ''
+  THEN current_setting('cenotaph.moving') = encode(sha256(convert_to(fields::text, 'UTF8')), 'hex') ELSE false END;
+
 -- Whether a join key belonged to a subject who was erased after the row was written.
 CREATE OR REPLACE FUNCTION cenotaph_private.predates(key text[], since bigint) RETURNS boolean STABLE
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -188,10 +201,16 @@ BEGIN
     HINT = 'Drop this write. Do not retry it with a newer generation.';
 END $$;
 
+-- Refuses a write on account of a dead claim.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_claim(claim jsonb) RETURNS boolean
+RETURN cenotaph_private.admit(claim ->> 'subject', (claim -> 'generation')::bigint);
+
+DROP FUNCTION IF EXISTS cenotaph_private.admit_joined(text, jsonb, bytea, boolean);
+
 -- The same for a row that has its owners by a join. The question gives the best claim to the row:
 -- a live one if there is any. A dead one is excused if the row is a live owner's by another link.
 CREATE OR REPLACE FUNCTION cenotaph_private.admit_joined(
-  question text, fields jsonb, key_hash bytea, excused boolean)
+  question text, fields jsonb, hashes bytea[], excused boolean)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   open boolean := cenotaph.leased() OR cenotaph.sweeping();
@@ -212,16 +231,30 @@ BEGIN
     claim := coalesce(newest, claim);
   END IF;
   IF claim -> 'live' = 'true' THEN
+    -- A trigger may be copying a kept row that has fallen due, under a key that has changed hands.
+    IF cenotaph.sweeping() AND EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = ANY (hashes)
+        AND k.subject IN (SELECT jsonb_array_elements_text(current_setting('cenotaph.swept')::jsonb))) THEN
+      RETURN false;
+    END IF;
     -- A key that its owner also had before an erasure does not say which generation is writing.
-    IF claim -> 'generation' > '1' AND (reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = key_hash
+    IF claim -> 'generation' > '1' AND (reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = ANY (hashes)
         AND k.subject = claim ->> 'subject' AND k.generation < (claim -> 'generation')::bigint)) THEN
       IF NOT cenotaph_private.admit(claim ->> 'subject',
           cenotaph_private.observed(claim ->> 'subject', (claim -> 'generation')::bigint, NULL, NULL)) THEN
         RETURN false;
       END IF;
     END IF;
-    UPDATE cenotaph.key SET released = true WHERE hash = key_hash AND NOT released;
+    UPDATE cenotaph.key SET released = true WHERE hash = ANY (hashes) AND NOT released;
     RETURN true;
   END IF;
-  RETURN excused OR cenotaph_private.admit(claim ->> 'subject', (claim -> 'generation')::bigint);
+  RETURN excused OR cenotaph_private.admit_claim(claim);
+END $$;
+
+-- For a write that would give an erased subject's rows to someone else. The write is not stale, so
+-- it is not audited.
+CREATE OR REPLACE FUNCTION cenotaph_private.key_in_use(relation regclass, joined text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'cenotaph: this row of % has a key that still leads to an erased subject''s rows in %', relation, joined
+    USING ERRCODE = 'CE004', HINT = 'Retrying is safe. The key is free once the erasure has swept them.';
 END $$;

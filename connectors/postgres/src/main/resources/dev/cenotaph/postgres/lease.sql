@@ -27,7 +27,7 @@ END $$;
 -- A database that is closed opens only after a sweep, so the triggers and foreign keys that a sweep
 -- sets off need no lease.
 CREATE OR REPLACE FUNCTION cenotaph.sweeping() RETURNS boolean STABLE
-RETURN (current_setting('cenotaph.sweeping', true) = 'on'
+RETURN (current_setting('cenotaph.sweeping', true) IS NOT DISTINCT FROM 'on'
   AND cenotaph.is_agent()) IS TRUE;
 
 -- Whether the caller's snapshot shows every installed fence.
@@ -77,7 +77,9 @@ CREATE OR REPLACE FUNCTION cenotaph.pad() RETURNS void LANGUAGE sql AS $$
   ON CONFLICT DO NOTHING;
   INSERT INTO cenotaph.key SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', 0
   FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
-  ANALYZE (SKIP_LOCKED) cenotaph_private.fence, cenotaph.key
+  INSERT INTO cenotaph.former SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', '{}'
+  FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
+  ANALYZE (SKIP_LOCKED) cenotaph_private.fence, cenotaph.key, cenotaph.former
 $$;
 
 -- Lists a backup on certificates.

@@ -149,39 +149,79 @@ BEGIN
   DROP SCHEMA IF EXISTS cenotaph_rules CASCADE;
 END $$;
 
--- Whether a sweep could set off code of the team's own. Bits 8 and 16 are DELETE and UPDATE.
+CREATE OR REPLACE FUNCTION cenotaph_private.has_rules() RETURNS boolean STABLE LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_catalog.pg_rewrite JOIN cenotaph.member ON relation = ev_class)
+$$;
+
+-- Whether a sweep could change more than the rows that it names: by a trigger, by a rule, or by the
+-- action of a key to a column that it sets to null. Bits 8 and 16 are DELETE and UPDATE.
 CREATE OR REPLACE FUNCTION cenotaph_private.sweep_runs_triggers() RETURNS boolean STABLE LANGUAGE sql AS $$
-  SELECT EXISTS (SELECT FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
-    WHERE NOT tgisinternal AND tgtype & 24 <> 0 AND tgname !~ '^(aaa|zzz)_cen')
+  SELECT cenotaph_private.has_rules()
+    OR EXISTS (SELECT FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
+      WHERE NOT tgisinternal AND tgtype & 24 <> 0 AND tgname !~ '^(aaa|zzz)_cen')
+    OR EXISTS (SELECT FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
+      JOIN pg_constraint ON confrelid = m.relation AND confupdtype IN ('c', 'n', 'd')
+      JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+      WHERE attname = ANY (a.columns) AND NOT attnotnull)
+$$;
+
+-- The tables that need the trigger which watches such changes, and lack it.
+CREATE OR REPLACE VIEW cenotaph_private.unwatched AS
+SELECT m.relation, a.sweep_script, relispartition
+FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.oid = m.relation
+WHERE (SELECT cenotaph_private.sweep_runs_triggers()) AND NOT EXISTS (
+  SELECT FROM pg_trigger WHERE tgrelid = m.relation AND tgname = 'zzz_cen_sweep' AND tgenabled = 'A');
+
+-- Starts a batch of a sweep for these subjects. The team's own triggers get the settings that they
+-- expect, though a role named cenotaph has that schema first on its path.
+CREATE OR REPLACE FUNCTION cenotaph_private.begin_sweep(subjects text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('cenotaph.sweeping', 'on', true), set_config('row_security', 'on', true),
+    set_config('cenotaph.swept', to_jsonb(subjects)::text, true),
+    set_config('cenotaph.ruled', cenotaph_private.has_rules()::text, true);
+  PERFORM set_config('search_path', NULL, true);
+  PERFORM pg_catalog.set_config('search_path', coalesce(pg_catalog.string_agg(pg_catalog.quote_ident(name), ', '), ''), true)
+  FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) name WHERE name OPERATOR(pg_catalog.<>) 'cenotaph';
+END $$;
+
+-- Asked at the end of a batch, whose locks keep triggers and rules from being added to its tables.
+CREATE OR REPLACE FUNCTION cenotaph_private.sweep_was_watched() RETURNS boolean STABLE LANGUAGE sql AS $$
+  SELECT NOT EXISTS (TABLE cenotaph_private.unwatched)
+    AND (current_setting('cenotaph.ruled')::boolean OR NOT cenotaph_private.has_rules())
 $$;
 
 -- Follows the team's changes. The event trigger calls this, and so does the agent every second.
 CREATE OR REPLACE FUNCTION cenotaph_private.mend() RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
+SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
   member record;
   changing text := current_setting('cenotaph.changing', true);
 BEGIN
   PERFORM set_config('cenotaph.changing', 'on', true);
   -- Row-level security is not inherited, so each new partition needs its own.
-  FOR member IN SELECT m.* FROM cenotaph.member m JOIN pg_class c ON c.oid = relation
-      WHERE relation <> root AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (
-        SELECT FROM pg_policy WHERE polrelid = relation AND polname IN ('cenotaph_fence', 'cenotaph_seal')) LOOP
+  FOR member IN SELECT m.*, fenced FROM cenotaph.member m JOIN pg_class c ON c.oid = relation, LATERAL (
+        SELECT EXISTS (SELECT FROM pg_policy
+          WHERE polrelid = relation AND polname IN ('cenotaph_fence', 'cenotaph_seal'))) p (fenced)
+      WHERE relation <> root AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE')
+        AND NOT (fenced AND relation IN (TABLE cenotaph.judged)) LOOP
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
     PERFORM cenotaph_private.take_in(member.relation, member.id);
-    PERFORM cenotaph_private.guard(member.relation, member.id);
+    INSERT INTO cenotaph.judged VALUES (member.relation);
+    IF member.fenced THEN
+      -- Its policies may be those of an earlier attach.
+      PERFORM cenotaph_private.secure(member.relation, member.id);
+    ELSE
+      PERFORM cenotaph_private.guard(member.relation, member.id);
+    END IF;
   END LOOP;
   PERFORM cenotaph_private.hide_undated();
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   -- This trigger costs each update and delete a little, so it is added only where it is needed.
-  IF cenotaph_private.sweep_runs_triggers() THEN
-    FOR member IN SELECT m.relation, a.sweep_script FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
-        JOIN pg_class c ON c.oid = m.relation WHERE NOT relispartition AND NOT EXISTS (
-          SELECT FROM pg_trigger WHERE tgrelid = m.relation AND tgname = 'zzz_cen_sweep') LOOP
-      EXECUTE format(member.sweep_script, member.relation);
-    END LOOP;
-  END IF;
+  FOR member IN SELECT * FROM cenotaph_private.unwatched ORDER BY relispartition LOOP
+    EXECUTE format(CASE WHEN member.relispartition THEN 'ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cen_sweep'
+      ELSE 'DROP TRIGGER IF EXISTS zzz_cen_sweep ON %1$s;' || member.sweep_script END, member.relation);
+  END LOOP;
   PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
 END $$;

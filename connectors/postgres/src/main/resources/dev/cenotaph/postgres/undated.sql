@@ -1,21 +1,29 @@
 -- Undated rows: those of a reopened subject that came in past the fence, with nothing to say whether
 -- they were written before its erasure or after. Showing them could bring erased data back, and
 -- sweeping them could destroy a live customer's. So they are hidden and left, and the erasure is
--- partial, until the team says which they are.
+-- partial, until the team says which they are. The same goes for joined rows under a key that has
+-- passed from an erased subject to another.
 
 CREATE OR REPLACE VIEW cenotaph.undated AS
-SELECT DISTINCT a.relation, u.subject, u.generation, u.attached
-FROM cenotaph.undated_link u JOIN cenotaph.fence f USING (subject, generation)
-JOIN cenotaph.attached a ON a.id = u.attached;
+SELECT a.relation, u.subject, u.generation, u.attached,
+  array_remove(array_agg(DISTINCT predecessor), '') AS predecessors, bool_or(hidden) AS hidden
+FROM cenotaph.undated_link u JOIN cenotaph.attached a ON a.id = u.attached
+WHERE u.generation = coalesce((SELECT f.generation FROM cenotaph.fence f WHERE f.subject = u.subject), 1)
+GROUP BY 1, 2, 3, 4;
 
--- The reopened subjects, in the shape of the agent's own list of targets.
+-- A subject in the shape of the agent's own list of targets.
+CREATE OR REPLACE FUNCTION cenotaph_private.as_target(id text, live bigint)
+RETURNS TABLE (subject text, generation bigint, through bigint, as_numeric numeric, as_bigint bigint, as_uuid uuid)
+STABLE LANGUAGE sql AS $$
+  SELECT id COLLATE "default", live, live, number,
+    CASE WHEN number BETWEEN -9223372036854775808 AND 9223372036854775807 THEN number::bigint END,
+    CASE WHEN id ~ '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' THEN id::uuid END
+  FROM (SELECT CASE WHEN id ~ '^-?[0-9]+([.][0-9]+)?$' THEN id::numeric END OFFSET 0) n (number)
+$$;
+
 CREATE OR REPLACE VIEW cenotaph_private.reopened AS
-SELECT subject COLLATE "default" AS subject, generation, generation AS through, as_numeric,
-  CASE WHEN as_numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN as_numeric::bigint END AS as_bigint,
-  CASE WHEN subject ~ '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' THEN subject::uuid END AS as_uuid
-FROM cenotaph_private.fence,
-  LATERAL (SELECT CASE WHEN subject ~ '^-?[0-9]+([.][0-9]+)?$' THEN subject::numeric END) n (as_numeric)
-WHERE generation > 1 AND NOT erased;
+SELECT w.* FROM cenotaph_private.fence f, cenotaph_private.as_target(f.subject COLLATE "default", f.generation) w
+WHERE f.generation > 1 AND NOT erased;
 
 -- A generation column hides an undated row by its default of 1. Any other link needs a policy, which
 -- slows every query, so a table has it only while it has such rows.
@@ -27,7 +35,7 @@ BEGIN
       FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
       JOIN pg_class c ON c.oid = m.relation AND relkind <> 'f'
       LEFT JOIN pg_policy p ON polrelid = m.relation AND polname = 'cenotaph_undated'
-      WHERE (p.oid IS NOT NULL) <> (a.unstated <> '{}' AND a.id IN (SELECT attached FROM cenotaph.undated)) LOOP
+      WHERE (p.oid IS NOT NULL) <> (a.unstated <> '{}' AND a.id IN (SELECT attached FROM cenotaph.undated WHERE undated.hidden)) LOOP
     PERFORM cenotaph_private.change(format(
       CASE WHEN item.hidden THEN 'DROP POLICY cenotaph_undated ON %s' ELSE item.undated_script END, item.relation));
   END LOOP;
@@ -41,6 +49,12 @@ BEGIN
     FOR item IN SELECT DISTINCT attached, link, part FROM cenotaph.dating LOOP
       EXECUTE format('SELECT cenotaph_rules.find_undated_%s($1, $2)', item.attached) USING item.link, item.part;
     END LOOP;
+  END IF;
+  FOR item IN WITH begun AS (UPDATE cenotaph.dating SET searched = true WHERE link = '' AND NOT searched RETURNING *)
+      SELECT DISTINCT attached, part FROM begun LOOP
+    EXECUTE format('SELECT cenotaph_rules.find_heirs_%s($1, true)', item.attached) USING item.part;
+  END LOOP;
+  IF EXISTS (SELECT FROM cenotaph.dating) THEN
     PERFORM cenotaph_private.hide_undated();
   END IF;
 END $$;
@@ -71,7 +85,7 @@ BEGIN
       WHERE (u.relation, u.subject) = (date_rows.relation, date_rows.subject)
         AND (l.subject, l.generation, l.attached) = (u.subject, u.generation, u.attached) RETURNING l.* LOOP
     EXECUTE format('SELECT cenotaph_rules.date_rows_%s($1, $2, $3, $4)', item.attached)
-      USING item.link, item.subject, item.generation, are_new;
+      USING item.link, item.subject COLLATE "default", item.generation, are_new;
   END LOOP;
   IF NOT FOUND THEN
     RAISE 'cenotaph: % has no undated rows of that subject', relation

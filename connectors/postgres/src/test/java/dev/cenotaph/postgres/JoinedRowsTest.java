@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.sql.Connection;
 import java.util.List;
@@ -185,14 +186,24 @@ class JoinedRowsTest extends AttachedBank {
 
   @Test
   void aParentThatSomeoneIsJoiningIsNotDeletedBeneathThem() throws Exception {
-    fence("1", 2);
-    sweep("1", 1);
     sql(app, "BEGIN; INSERT INTO people VALUES (3, 'lee@x', 1)");
-    sweep("1", 100);
+    fence("1", 2);
+
+    assertThatIOException().isThrownBy(() -> sweep("1", 100)).withMessageContaining("Waiting");
     sql(app, "COMMIT");
+    sweep("1", 100);
 
     assertThat(sql(app, "SELECT street FROM people JOIN homes h ON h.id = home")).contains("Elm");
     assertThat(left("1")).isZero();
+  }
+
+  @Test
+  void nobodyCanJoinOneThatIsAlreadyErased() throws Exception {
+    fence("1", 2);
+    sweep("1", 1);
+
+    assertFails("CE004", app, "INSERT INTO people VALUES (3, 'lee@x', 1)");
+    assertThat(sql(app, SEEN)).doesNotContain("Elm");
   }
 
   @Test

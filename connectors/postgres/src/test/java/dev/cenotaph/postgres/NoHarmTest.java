@@ -118,21 +118,39 @@ class NoHarmTest extends AttachedBank {
 
   @Test
   void aSubscriberDropsAndAuditsAStaleRowAndGoesOn() throws Exception {
+    String tables =
+        """
+        CREATE TABLE gifts (id int PRIMARY KEY, sender text, receiver text, address text, note text);
+        CREATE TABLE pots (id int PRIMARY KEY, who text); CREATE TABLE moves (pot int REFERENCES pots)""";
+    add(
+        tables,
+        """
+        {"name": "public.gifts", "subject": ["sender", "receiver"], "anonymize": ["address"]},
+        {"name": "public.pots", "subject": "who"},
+        {"name": "public.moves", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
     try (TestServer publisher = TestServer.start("wal_level = logical")) {
       publisher.sql(
-          "CREATE TABLE notes (customer text, body text); CREATE PUBLICATION p FOR TABLE notes");
+          tables
+              + "; CREATE TABLE notes (customer text, body text); CREATE PUBLICATION p FOR ALL TABLES");
       server.sql(
           "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (copy_data = false)"
               .formatted(publisher.url("postgres").substring("jdbc:".length())));
       try {
         fence("ann", 2);
-        publisher.sql("INSERT INTO notes VALUES ('ann', 'stale'), ('bo', 'after')");
+        publisher.sql(
+            """
+            INSERT INTO gifts VALUES (1, 'bo', 'ann', 'Elm'); UPDATE gifts SET note = 'sent';
+            INSERT INTO pots VALUES (1, 'ann'); INSERT INTO moves VALUES (1);
+            INSERT INTO notes VALUES ('ann', 'stale'), ('bo', 'after')""");
 
         await()
             .atMost(Duration.ofMinutes(1))
             .until(() -> sql(app, "SELECT body FROM notes").contains("after"));
         assertThat(server.sql("SELECT body FROM notes")).doesNotContain("stale");
-        assertThat(refusals()).containsExactly("ann ERASED 2 1");
+        assertThat(server.sql("SELECT concat(sender, receiver, address, note) FROM gifts"))
+            .containsExactly("bosent");
+        assertThat(server.sql("SELECT id FROM pots UNION ALL TABLE moves")).isEmpty();
+        assertThat(refusals()).hasSize(5).containsOnly("ann ERASED 2 1");
       } finally {
         server.sql("DROP SUBSCRIPTION s");
       }

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Rows of a joined table that have lost their owner, and that no erasure can reach. */
+/** Rows of a joined table that have no owner, and that no erasure can reach. */
 class OwnerlessRowsTest extends AttachedBank {
   @BeforeEach
   void addTables() throws Exception {
@@ -31,14 +31,12 @@ class OwnerlessRowsTest extends AttachedBank {
   }
 
   @Test
-  void theAddressesThatACustomerHasLeftAreReportedUntilTheyAreGoneOrAccepted() throws Exception {
-    sql(
-        app,
-        "INSERT INTO homes VALUES (3, 'Ash'); UPDATE people SET home = 3, email = 'new@x' WHERE id = 'pat'");
+  void rowsThatNeverHadAnOwnerAreReportedUntilTheyAreGoneOrAccepted() throws Exception {
+    sql(app, "INSERT INTO homes VALUES (3, 'Ash'); INSERT INTO letters VALUES ('guest@x')");
     erase("pat");
     assertReported("public.homes", "public.letters");
 
-    sql(app, "DELETE FROM homes WHERE id = 1");
+    sql(app, "DELETE FROM homes WHERE id = 3");
     assertReported("public.letters");
 
     config =
@@ -46,6 +44,56 @@ class OwnerlessRowsTest extends AttachedBank {
             config.url(), config.tables(), config.impersonal(), List.of("public.letters"), true);
     new Attachment(config).attach();
     assertReported();
+  }
+
+  @Test
+  void theAddressesThatACustomerHasLeftStayTheirs() throws Exception {
+    sql(
+        app,
+        "INSERT INTO homes VALUES (3, 'Ash'); UPDATE people SET home = 3, email = 'new@x' WHERE id = 'pat'");
+    assertReported();
+    assertThat(store.list("pat", "", 9).getRowsCount()).isEqualTo(4);
+
+    fence("pat", 2);
+    assertThat(
+            sql(
+                app,
+                "SELECT street FROM homes UNION ALL SELECT email FROM letters WHERE email > ''"))
+        .containsOnly("Oak", "kim@x");
+
+    assertThat(erase("pat")).isEqualTo(4);
+    assertThat(server.sql("SELECT street FROM homes WHERE street > ''")).containsExactly("Oak");
+    assertThat(server.sql("TABLE letters")).doesNotContain("pat@x");
+    assertThat(server.sql("SELECT key FROM cenotaph.former WHERE subject = 'pat'")).isEmpty();
+  }
+
+  @Test
+  void soDoTheRowsOfAParentThatTheAppHasDeleted() throws Exception {
+    add(
+        """
+        CREATE TABLE bills (id int, person text REFERENCES people ON DELETE CASCADE);
+        CREATE TABLE items (bill int); INSERT INTO bills VALUES (1, 'pat'); INSERT INTO items VALUES (1)""",
+        """
+        {"name": "public.bills", "via": {"table": "public.people", "on": {"person": "id"}}},
+        {"name": "public.items", "via": {"table": "public.bills", "on": {"bill": "id"}}}""");
+    sql(app, "DELETE FROM people WHERE id = 'pat'");
+
+    assertThat(server.sql("SELECT key[1] FROM cenotaph.former WHERE subject = 'pat'"))
+        .containsExactlyInAnyOrder("1", "1", "pat@x");
+    assertThat(erase("pat")).isEqualTo(3);
+    assertThat(server.sql("TABLE items")).isEmpty();
+  }
+
+  @Test
+  void untilSomeoneElseTakesTheKey() throws Exception {
+    sql(
+        app,
+        "UPDATE people SET home = NULL WHERE id = 'pat'; INSERT INTO people VALUES ('lee', NULL, 1)");
+
+    erase("pat");
+    assertThat(sql(app, "SELECT street FROM homes")).containsOnly("Elm", "Oak");
+    erase("lee");
+    assertThat(server.sql("SELECT street FROM homes WHERE street > ''")).containsExactly("Oak");
   }
 
   @Test

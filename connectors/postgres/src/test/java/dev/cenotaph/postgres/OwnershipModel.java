@@ -32,6 +32,8 @@ final class OwnershipModel {
     final Map<String, @Nullable Integer> values;
     boolean anonymized;
 
+    private final Set<Integer> anonymizedFor = new HashSet<>();
+
     /** An erased owner stays an owner after the rows that led to it have gone. */
     private final Map<Path, Set<Integer>> erasedOwners = new HashMap<>();
 
@@ -101,7 +103,7 @@ final class OwnershipModel {
     for (Row row : rows) {
       if (kept.contains(row)) {
         fates.put(row, Fate.KEPT);
-      } else if (!mustChange(row)) {
+      } else if (!mustChange(row) && !losesAnOwner(row)) {
         fates.put(row, Collections.disjoint(owners(row), erased) ? Fate.UNTOUCHED : Fate.SHARED);
       } else if (!row.table.anonymize.isEmpty()) {
         fates.put(row, Fate.ANONYMIZED);
@@ -116,7 +118,16 @@ final class OwnershipModel {
    * A row that stays for another owner changes only if it has a column that leads to the erased.
    */
   private boolean mustChange(Row row) {
-    return !visible(row) || deadPaths(row).stream().anyMatch(path -> !path.onOwnKey());
+    return !visible(row)
+        || deadPaths(row).stream()
+            .anyMatch(path -> !path.onOwnKey() || !row.table.anonymize.isEmpty());
+  }
+
+  /** A row is anonymized when any owner is erased, even if its key stays another's. */
+  private boolean losesAnOwner(Row row) {
+    return !row.table.anonymize.isEmpty()
+        && owners(row).stream()
+            .anyMatch(owner -> erased.contains(owner) && !row.anonymizedFor.contains(owner));
   }
 
   private static boolean isDue(Row row) {
@@ -126,6 +137,8 @@ final class OwnershipModel {
   private void keep(Row row, Set<Row> kept) {
     if (mustChange(row) && kept.add(row)) {
       referredToBy(row).forEach(parent -> keep(parent, kept));
+    } else if (losesAnOwner(row)) {
+      kept.add(row);
     }
   }
 
@@ -157,6 +170,7 @@ final class OwnershipModel {
           if (fate == Fate.ANONYMIZED) {
             row.table.anonymize.forEach(column -> row.values.put(column, null));
             row.anonymized = true;
+            row.anonymizedFor.addAll(erased);
           }
           if (fate == Fate.ANONYMIZED || fate == Fate.SHARED) {
             requireNonNull(dead.get(row)).forEach(path -> cut(row, path));

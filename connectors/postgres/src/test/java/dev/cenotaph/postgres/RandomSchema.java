@@ -2,15 +2,21 @@ package dev.cenotaph.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Tables, rules and rows made from a seed. Every value is a small number, written as its type. */
+/**
+ * Tables, rules and rows made from a seed. Every value is a small number, written as its type. In a
+ * table whose key has two columns, each number that holds such a key is written as two.
+ */
 final class RandomSchema {
   static final int SUBJECTS = 5;
 
@@ -51,22 +57,35 @@ final class RandomSchema {
     final List<Map<String, @Nullable Integer>> rows = new ArrayList<>();
     final List<String> anonymize = new ArrayList<>();
     boolean keep;
+    private final Set<String> split = new HashSet<>();
     private List<String> keyTypes = List.of();
 
     private Shape(String name) {
       this.name = name;
+    }
+
+    /** The columns that hold one value. */
+    List<String> parts(String column) {
+      return split.contains(column) ? List.of(column, column + "_high") : List.of(column);
+    }
+
+    String list(String column) {
+      return String.join(", ", parts(column));
     }
   }
 
   final List<Shape> tables = new ArrayList<>();
   final List<Reference> references = new ArrayList<>();
   private final Random random;
+  private final Random widths;
   private final boolean uuids;
   private final List<String> constraints = new ArrayList<>();
   private int lastRow;
 
-  RandomSchema(Random random) {
+  /** {@code widths} decides which keys have two columns. */
+  RandomSchema(Random random, Random widths) {
     this.random = random;
+    this.widths = widths;
     uuids = oneIn(4);
     int count = 3 + random.nextInt(5);
     while (tables.size() < count) {
@@ -85,6 +104,9 @@ final class RandomSchema {
     table.types.put("k", any(table.keyTypes));
     table.types.put("secret", "text");
     table.types.put("at", "timestamptz");
+    if (widths.nextInt(3) == 0) {
+      table.split.add("k");
+    }
     table.keep = oneIn(5);
     if (oneIn(5)) {
       table.anonymize.add("secret");
@@ -140,6 +162,7 @@ final class RandomSchema {
     boolean enforced = !oneIn(3);
     fill(table, column, any(parent.keyTypes), parent.rows.size() + (enforced ? 0 : 1), 12);
     table.paths.add(new Path(column, parent, "k"));
+    splitLike(parent, table, column);
     if (enforced) {
       enforce(new Reference(table, column, parent, "k"));
     }
@@ -150,11 +173,18 @@ final class RandomSchema {
     String column = "p_" + table.name + "_" + table.paths.size();
     fill(child, column, any(table.keyTypes), table.rows.size(), 4);
     table.paths.add(new Path("k", child, column));
+    splitLike(table, child, column);
     if (!child.anonymize.isEmpty()) {
       child.anonymize.add(column);
     }
     if (mustEnforce || !oneIn(3)) {
       enforce(new Reference(child, column, table, "k"));
+    }
+  }
+
+  private static void splitLike(Shape parent, Shape child, String column) {
+    if (parent.split.contains("k")) {
+      child.split.add(column);
     }
   }
 
@@ -169,7 +199,12 @@ final class RandomSchema {
     references.add(key);
     constraints.add(
         "ALTER TABLE %s ADD FOREIGN KEY (%s) REFERENCES %s (%s) ON DELETE %s"
-            .formatted(key.from.name, key.column, key.to.name, key.key, any(ON_DELETE)));
+            .formatted(
+                key.from.name,
+                key.from.list(key.column),
+                key.to.name,
+                key.to.list(key.key),
+                any(ON_DELETE)));
   }
 
   private String subjectType() {
@@ -185,18 +220,22 @@ final class RandomSchema {
     for (Shape table : tables) {
       boolean partitioned = table != tables.get(0) && oneIn(5);
       statements.add(
-          "CREATE TABLE %s (%s, %s (k))%s"
+          "CREATE TABLE %s (%s, %s (%s))%s"
               .formatted(
                   table.name,
                   table.types.entrySet().stream()
-                      .map(
+                      .flatMap(
                           c ->
-                              c.getKey()
-                                  + " "
-                                  + c.getValue()
-                                  + (c.getKey().equals("k") ? " NOT NULL" : ""))
+                              table.parts(c.getKey()).stream()
+                                  .map(
+                                      part ->
+                                          part
+                                              + " "
+                                              + c.getValue()
+                                              + (c.getKey().equals("k") ? " NOT NULL" : "")))
                       .collect(joining(", ")),
                   oneIn(4) ? "UNIQUE" : "PRIMARY KEY",
+                  table.list("k"),
                   partitioned ? " PARTITION BY HASH (k)" : ""));
       IntStream.range(0, partitioned ? 2 : 0)
           .mapToObj(
@@ -214,13 +253,23 @@ final class RandomSchema {
     return "INSERT INTO %s (%s) VALUES (%s)"
         .formatted(
             table.name,
-            String.join(", ", table.types.keySet()),
+            Quote.list(table.types.keySet(), table::list),
             table.types.keySet().stream()
                 .map(c -> literal(table, c, row.get(c)))
                 .collect(joining(", ")));
   }
 
+  /** It has as many parts as the column. */
   String literal(Shape table, String column, @Nullable Integer value) {
+    if (!table.split.contains(column)) {
+      return part(table, column, value);
+    }
+    return value == null
+        ? "NULL, NULL"
+        : part(table, column, value % 3) + ", " + part(table, column, value / 3);
+  }
+
+  private String part(Shape table, String column, @Nullable Integer value) {
     if (value == null) {
       return "NULL";
     } else if (column.matches("s\\d")) {
@@ -246,9 +295,13 @@ final class RandomSchema {
       if (path.table == null) {
         subjects.add("'" + path.column + "'");
       } else {
-        vias.add(
-            "{'table': 'public.%s', 'on': {'%s': '%s'}}"
-                .formatted(path.table.name, path.column, path.other));
+        String on =
+            Streams.zip(
+                    table.parts(path.column).stream(),
+                    path.table.parts(path.other).stream(),
+                    "'%s': '%s'"::formatted)
+                .collect(joining(", "));
+        vias.add("{'table': 'public.%s', 'on': {%s}}".formatted(path.table.name, on));
       }
     }
     return "{'name': 'public.%s', 'subject': %s, 'via': %s%s%s}"
@@ -258,7 +311,11 @@ final class RandomSchema {
             vias,
             table.anonymize.isEmpty()
                 ? ""
-                : ", 'anonymize': ['" + String.join("', '", table.anonymize) + "']",
+                : ", 'anonymize': ['"
+                    + table.anonymize.stream()
+                        .flatMap(column -> table.parts(column).stream())
+                        .collect(joining("', '"))
+                    + "']",
             table.keep ? ", 'keep': {'for': '5 years', 'from': 'at', 'why': 'books'}" : "");
   }
 

@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -30,21 +31,34 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Erases every subject of a generated schema, a few at a time, and compares the database with a
- * model at each step. {@code -Dpostgres.seeds=300} runs more, from {@code -Dpostgres.firstSeed}.
+ * model at each step. Meanwhile rules change, newcomers try the erased subjects' keys, and in the
+ * end one of those subjects is reopened. {@code -Dpostgres.seeds=300} runs more, from {@code
+ * -Dpostgres.firstSeed}.
  */
 @SuppressWarnings("NullAway.Init") // Set by the test.
 class RandomSchemaTest extends AttachedBank {
+  private interface Step {
+    void execute() throws SQLException;
+  }
+
   private static final int MOST_BATCHES = 500;
 
   /** An anonymized row stayed hidden by the claim of an owner who had been erased earlier. */
   private static final long[] ONCE_FAILED = {39, 53};
 
+  private static final int NEWCOMER = RandomSchema.SUBJECTS + 1;
+
   private Random random;
+
+  /** Apart from the other, so that the seeds which once failed still make the same tables. */
+  private Random events;
+
   private RandomSchema schema;
   private OwnershipModel model;
 
@@ -59,7 +73,8 @@ class RandomSchemaTest extends AttachedBank {
   void exactlyTheRightRowsChange(long seed) throws Exception {
     // Random's own first draws are alike for neighbouring seeds.
     random = new Random(new SplittableRandom(seed).nextLong());
-    schema = new RandomSchema(random);
+    events = new Random(new SplittableRandom(-seed).nextLong());
+    schema = new RandomSchema(random, events);
     model = new OwnershipModel(schema);
     String tables = schema.sql();
     try {
@@ -90,6 +105,9 @@ class RandomSchemaTest extends AttachedBank {
         fence(schema.subject(subject), 2);
         model.erased.add(subject);
       }
+      if (events.nextInt(3) == 0) {
+        keepAnotherTable();
+      }
       checkVisibility();
       checkLateWrites(model.rows(row -> !model.visible(row)));
       if (!sweepAndCheck(List.copyOf(batch))) {
@@ -100,7 +118,91 @@ class RandomSchemaTest extends AttachedBank {
     letKeptRowsFallDue();
     if (sweepAndCheck(List.copyOf(model.erased))) {
       assertThat(ids(row -> !model.owners(row).isEmpty())).as("rows with owners").isEmpty();
+      checkReopening();
     }
+  }
+
+  private void keepAnotherTable() throws Exception {
+    schema.tables.get(events.nextInt(schema.tables.size())).keep = true;
+    add("", schema.entries());
+  }
+
+  /**
+   * A newcomer writes an erased row's keys into a row of its own, and then rolls back. Whether or
+   * not that is allowed, no row of the erased comes into view.
+   */
+  private void tryErasedKeys(List<Row> erased, Map<Row, Map<String, @Nullable Integer>> values)
+      throws SQLException {
+    List<Row> owned = erased.stream().filter(row -> row.values.containsKey("s0")).toList();
+    if (owned.isEmpty()) {
+      return;
+    }
+    Row row = owned.get(events.nextInt(owned.size()));
+    Map<String, @Nullable Integer> copy = new HashMap<>(requireNonNull(values.get(row)));
+    row.table.paths.stream()
+        .filter(path -> !path.onOwnKey())
+        .forEach(path -> copy.put(path.column(), null));
+    copy.put("s0", NEWCOMER);
+    copy.put("id", 0);
+    sql(app, "BEGIN");
+    try {
+      List<String> before = sql(app, idsInEveryTable());
+      sql(app, schema.insert(row.table, copy));
+      assertThat(sql(app, idsInEveryTable()))
+          .as("rows in view after a newcomer took the keys of row %d", row.id())
+          .filteredOn(id -> !id.equals("0"))
+          .containsExactlyInAnyOrderElementsOf(before);
+    } catch (SQLException e) {
+      // The key is still in use, or the row refers to one that has gone.
+      assertThat(e.getSQLState()).as(e.toString()).isIn("CE004", "CE001", "23505", "23503");
+    } finally {
+      sql(app, "ROLLBACK");
+    }
+  }
+
+  /** A reopened subject's rows, under its old keys, outlast a change of rules and a late sweep. */
+  private void checkReopening() throws Exception {
+    Shape root = schema.tables.get(0);
+    int subject = 1 + events.nextInt(RandomSchema.SUBJECTS);
+    String id = schema.subject(subject);
+    int key = root.anonymize.isEmpty() ? subject : NEWCOMER + 1;
+    fence(id, 3);
+    List<String> written = new ArrayList<>(List.of("1000"));
+    sql(app, "BEGIN; SELECT cenotaph.carry('%s', 3)".formatted(id));
+    sql(
+        app,
+        "INSERT INTO t0 (id, s0, cenotaph_generation, %s) VALUES (1000, '%s', 3, %s)"
+            .formatted(root.list("k"), id, schema.literal(root, "k", key)));
+    for (Shape table : schema.tables) {
+      for (RandomSchema.Path path : table.paths) {
+        if (path.table() == root && !path.onOwnKey()) {
+          int row = 1000 + written.size();
+          sql(
+              app,
+              schema.insert(
+                  table,
+                  new HashMap<>(
+                      Map.of(
+                          "id",
+                          row,
+                          "k",
+                          100 + written.size(),
+                          path.column(),
+                          key,
+                          "at",
+                          RandomSchema.LONG_AGO))));
+          written.add(Integer.toString(row));
+        }
+      }
+    }
+    sql(app, "COMMIT");
+
+    schema.tables.forEach(table -> table.keep = true);
+    add("", schema.entries());
+    store.engine().sweep(List.of(new Target(id, 2)), 1000);
+
+    assertThat(sql(app, idsInEveryTable())).as("rows in view").containsAll(written);
+    assertThat(exported(subject)).as("export after the reopening").containsAll(written);
   }
 
   /** Returns false if the sweep is rightly blocked. */
@@ -114,12 +216,18 @@ class RandomSchemaTest extends AttachedBank {
         assertThat(count(schema.subject(subject))).as("rows of %s to sweep", subject).isPositive();
       }
     }
+    List<Row> hidden = model.rows(row -> !model.visible(row));
+    Map<Row, Map<String, @Nullable Integer>> values = new HashMap<>();
+    hidden.forEach(row -> values.put(row, new HashMap<>(row.values)));
+    Step newcomer = () -> tryErasedKeys(hidden, values);
     if (!model.sweep()) {
-      assertThatIOException().isThrownBy(() -> sweepAll(subjects)).withMessageContaining("_fkey");
+      assertThatIOException()
+          .isThrownBy(() -> sweepAll(subjects, newcomer))
+          .withMessageContaining("_fkey");
       checkValues(before.stream().filter(row -> fates.get(row) == Fate.UNTOUCHED).toList());
       return false;
     }
-    sweepAll(subjects);
+    sweepAll(subjects, newcomer);
 
     assertThat(server.sql(idsInEveryTable()))
         .as("stored rows")
@@ -134,25 +242,32 @@ class RandomSchemaTest extends AttachedBank {
     return true;
   }
 
-  private void sweepAll(List<Integer> subjects) throws IOException {
+  private void sweepAll(List<Integer> subjects, Step between) throws Exception {
     List<Target> targets = subjects.stream().map(each -> all(schema.subject(each))).toList();
     int limit = List.of(1, 3, 1000).get(random.nextInt(3));
     int batches = 0;
-    while (Arrays.stream(store.engine().sweep(targets, limit)).sum() > 0) {
-      assertThat(++batches).as("batches").isLessThan(MOST_BATCHES);
-    }
+    do {
+      assertThat(batches++).as("batches").isLessThan(MOST_BATCHES);
+      between.execute();
+    } while (Arrays.stream(store.engine().sweep(targets, limit)).sum() > 0);
   }
 
   private void checkLiveSubjects(List<Integer> live) throws IOException {
     for (int subject : live) {
       List<String> owned = ids(row -> model.owners(row).contains(subject));
-      List<String> exported = new ArrayList<>();
-      for (var row : store.list(schema.subject(subject), "", 1000).getRowsList()) {
-        exported.add(Json.MAPPER.readTree(row.getValue().toStringUtf8()).get("id").asText());
-      }
-      assertThat(exported).as("export of %s", subject).containsExactlyInAnyOrderElementsOf(owned);
+      assertThat(exported(subject))
+          .as("export of %s", subject)
+          .containsExactlyInAnyOrderElementsOf(owned);
       assertThat(count(schema.subject(subject))).as("count of %s", subject).isEqualTo(owned.size());
     }
+  }
+
+  private List<String> exported(int subject) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (var row : store.list(schema.subject(subject), "", 1000).getRowsList()) {
+      ids.add(Json.MAPPER.readTree(row.getValue().toStringUtf8()).get("id").asText());
+    }
+    return ids;
   }
 
   private void checkPreview(int subject) throws IOException {
@@ -194,7 +309,10 @@ class RandomSchemaTest extends AttachedBank {
 
   private String hasItsValues(Row row) {
     return row.table.types.keySet().stream()
-        .map(c -> c + " IS NOT DISTINCT FROM " + schema.literal(row.table, c, row.values.get(c)))
+        .map(
+            c ->
+                "(%s) IS NOT DISTINCT FROM (%s)"
+                    .formatted(row.table.list(c), schema.literal(row.table, c, row.values.get(c))))
         .collect(joining(" AND "));
   }
 

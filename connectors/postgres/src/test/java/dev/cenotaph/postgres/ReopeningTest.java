@@ -3,12 +3,16 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.participant.Target;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reopened subject's new rows, and the writes that would bring its old data back. */
 class ReopeningTest extends AttachedBank {
@@ -86,6 +90,46 @@ class ReopeningTest extends AttachedBank {
     assertThat(sql(app, "SELECT email FROM people UNION ALL SELECT email FROM people_past"))
         .containsExactly("fourth", "third");
     assertThat(patrol("cy")).hasSize(2).allMatch(row -> row.generation() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bo", "ann"})
+  void anInsertThatWaitsForADeleteOfItsKeyKeepsItsGeneration(String holder) throws Exception {
+    add(
+        "CREATE TABLE devices (id int PRIMARY KEY, who text); INSERT INTO devices VALUES (1, '%s')"
+            .formatted(holder),
+        """
+        {"name": "public.devices", "subject": "who", "generation_column": false, "keep": {"for": "1 year", "why": "x"}}""");
+    reopenAnn();
+    Connection deleter = connect("postgres");
+    sql(deleter, "BEGIN; DELETE FROM devices");
+
+    FutureTask<List<String>> insert =
+        new FutureTask<>(
+            () ->
+                sql(app, "SELECT cenotaph.carry('ann', 3); INSERT INTO devices VALUES (1, 'ann')"));
+    new Thread(insert).start();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+    sql(deleter, "COMMIT");
+    insert.get();
+
+    assertThat(sql(app, "SELECT who FROM devices")).containsExactly("ann");
+  }
+
+  @Test
+  void aCarriedGenerationCoversATriggerThatIsAddedLater() throws Exception {
+    reopenAnn();
+    server.sql(
+        """
+        CREATE FUNCTION jot() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO notes VALUES (NEW.customer, NEW.memo); RETURN NULL; END';
+        CREATE TRIGGER jot AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION jot()""");
+
+    sql(app, "SELECT cenotaph.carry('ann', 3); INSERT INTO payments VALUES ('ann', 1, 'new', 3)");
+
+    assertThat(sql(app, "SELECT body FROM notes WHERE customer = 'ann'")).containsExactly("new");
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attaching, the doctor, sweeps and exports, over the schemas that teams have. */
 class SchemaTest extends AttachedBank {
@@ -267,6 +269,43 @@ class SchemaTest extends AttachedBank {
     assertThat(rows.get(0).getValue().toStringUtf8()).contains("\"name\": \"name of ann\"");
     assertThat(store.get("ann", rows.get(61).getKey())).contains(rows.get(61));
     assertThat(store.get("bo", rows.get(0).getKey())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name", "name, n", "n, name"})
+  void anExportPagesByTheOrderOfItsKeysOwnType(String key) throws Exception {
+    add(
+        """
+        CREATE EXTENSION citext; CREATE TABLE payees (name citext, n int, who text, PRIMARY KEY (%s));
+        INSERT INTO payees SELECT CASE n %% 3 WHEN 0 THEN 'P' ELSE 'p' END || n, n %% 2, 'cy' FROM generate_series(10, 29) n"""
+            .formatted(key),
+        "{\"name\": \"public.payees\", \"subject\": \"who\"}");
+    List<Row> rows = new ArrayList<>();
+    String cursor = "";
+    do {
+      RowPage page = store.list("cy", cursor, 3);
+      rows.addAll(page.getRowsList());
+      cursor = page.getNext();
+    } while (!cursor.isEmpty() && rows.size() <= 20);
+
+    assertThat(rows).hasSize(20).doesNotHaveDuplicates();
+    assertThat(store.get("cy", rows.get(7).getKey())).contains(rows.get(7));
+  }
+
+  @Test
+  void aPlanStillFitsOnceAJoinColumnIsWidened() throws Exception {
+    add(
+        "CREATE TABLE pots (id int PRIMARY KEY, who text); CREATE TABLE moves (pot int REFERENCES pots)",
+        """
+        {"name": "public.pots", "subject": "who"},
+        {"name": "public.moves", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
+
+    unwatched(
+        "SELECT cenotaph_private.unguard_all(); ALTER TABLE pots ALTER id TYPE bigint; ALTER TABLE moves ALTER pot TYPE bigint;"
+            + new Attachment(config).plan());
+
+    sql(app, "INSERT INTO pots VALUES (5000000000, 'cy'); INSERT INTO moves VALUES (5000000000)");
+    assertThat(erase("cy")).isEqualTo(2);
   }
 
   private PostgresConfig with(String table, String subject) {

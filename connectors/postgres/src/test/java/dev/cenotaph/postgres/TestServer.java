@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
 import dev.cenotaph.core.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -20,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** A throw-away PostgreSQL server on loopback, with the database {@code bank}. */
 public final class TestServer implements AutoCloseable {
@@ -159,7 +162,25 @@ public final class TestServer implements AutoCloseable {
 
   public void restoreDump() throws IOException {
     newDatabase();
+    restoreIntoDatabase();
+  }
+
+  void dumpTable(String name) throws IOException {
+    run("pg_dump", "-Fc", "-t", name, "-f", "dump", "bank");
+  }
+
+  void restoreIntoDatabase() throws IOException {
     run("pg_restore", "--single-transaction", "-d", "bank", "dump");
+  }
+
+  /** Replaces the database with a plain dump that is a gzipped resource. */
+  void load(String resource) throws IOException {
+    newDatabase();
+    try (var dump =
+        new GZIPInputStream(Resources.getResource(TestServer.class, resource).openStream())) {
+      Files.copy(dump, folder.resolve("dump.sql"), StandardCopyOption.REPLACE_EXISTING);
+    }
+    run("psql", "-q1", "-v", "ON_ERROR_STOP=1", "-f", "dump.sql", "bank");
   }
 
   /** Leaves every connection open. */

@@ -117,6 +117,61 @@ class UndatedRowsTest extends AttachedBank {
     assertThat(sql(app, "SELECT cenotaph_generation FROM loans")).containsExactly("3");
   }
 
+  @Test
+  void aCoOwnersErasureLeavesThem() throws Exception {
+    reopenAnn();
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, who text);
+        CREATE TABLE moves (source int REFERENCES pots, sink int REFERENCES pots);
+        INSERT INTO pots VALUES (1, 'cy'), (2, 'ann'); INSERT INTO moves VALUES (1, 2)""",
+        """
+        {"name": "public.pots", "subject": "who"},
+        {"name": "public.moves", "via": [{"table": "public.pots", "on": {"source": "id"}},
+          {"table": "public.pots", "on": {"sink": "id"}}]}""");
+
+    erase("cy");
+    server.sql("SELECT cenotaph.rows_are_new(relation, subject) FROM cenotaph.undated");
+
+    assertThat(sql(app, "SELECT concat(source, '>', sink) FROM moves")).containsExactly(">2");
+  }
+
+  @Test
+  void aNewPrimaryKeyLosesNoFiledGeneration() throws Exception {
+    add("CREATE TABLE letters (name text, body text)", NO_COLUMN);
+    reopenAnn();
+    sql(
+        app,
+        "BEGIN; SELECT cenotaph.carry('ann', 3); INSERT INTO letters VALUES ('ann', 'new'); COMMIT");
+
+    add("ALTER TABLE letters ADD id serial PRIMARY KEY", NO_COLUMN);
+    assertThat(sweepOldAnn()).isZero();
+    assertThat(sql(app, "SELECT body FROM letters")).containsExactly("new");
+
+    // This rule needs each row filed by itself.
+    add("", NO_COLUMN.replace("}", ", \"anonymize\": [\"body\"]}"));
+    assertUndated("public.letters");
+  }
+
+  @Test
+  void aPartitionThatComesBackWithItsPoliciesHidesThem() throws Exception {
+    add(
+        """
+        CREATE TABLE letters (name text, body text) PARTITION BY LIST (body);
+        CREATE TABLE archive PARTITION OF letters DEFAULT; INSERT INTO letters VALUES ('ann', 'old')""",
+        JOINED);
+    server.sql("ALTER TABLE letters DETACH PARTITION archive");
+    server.dumpTable("archive");
+    server.sql("DROP TABLE archive");
+    reopenAnn();
+
+    server.restoreIntoDatabase();
+    server.sql("ALTER TABLE letters ATTACH PARTITION archive DEFAULT");
+
+    assertUndated("public.letters");
+    assertThat(sql(app, "TABLE letters")).isEmpty();
+  }
+
   private void assertHiddenUntilDated(String entry) throws Exception {
     add(LETTERS, entry);
     server.dump();

@@ -1,0 +1,96 @@
+package dev.cenotaph.postgres;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What attach must carry over for recorded keys to go on matching, after a joined column has been
+ * renamed or has changed its type. Only hashes are kept, so they cannot be recorded anew.
+ */
+final class KeyHistory {
+  private static final String KINDS =
+      """
+      SELECT regexp_replace(kind, '^shared ', '') FROM (SELECT DISTINCT kind FROM cenotaph.%s) k
+      WHERE kind ~ '^(shared )?key '""";
+
+  private final Schema schema;
+  private final RuleChoice choice;
+  private final List<String> kinds = new ArrayList<>();
+
+  KeyHistory(Sql sql, Schema schema, RuleChoice choice) throws SQLException {
+    this.schema = schema;
+    this.choice = choice;
+    for (String table : List.of("key", "former")) {
+      if (sql.holds("SELECT to_regclass(?) IS NOT NULL", "cenotaph." + table)) {
+        for (String kind : sql.texts(KINDS.formatted(table))) {
+          if (KeyForm.isUsable(sql, kind)) {
+            kinds.add(kind);
+          }
+        }
+      }
+    }
+  }
+
+  List<String> kinds(PersonalTable target) {
+    return kinds.stream()
+        .filter(kind -> kind.startsWith(KeyForm.prefix(target)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * A join whose entry named a column that is gone, and names another in its place, was renamed.
+   */
+  Map<String, String> renamed(PersonalTable target) {
+    Schema.Entry was = choice.earlier(target.oid, target.name);
+    if (was == null) {
+      return Map.of();
+    }
+    Map<String, String> now = new TreeMap<>();
+    for (Link.Via link : schema.viaLinks()) {
+      Schema.Entry child = choice.earlier(link.table().oid, link.table().name);
+      if (link.target() == target && child != null) {
+        for (PostgresConfig.Via via : child.rule().listed().via()) {
+          if (via.table().equals(was.rule().listed().name())) {
+            addRenamed(via, link, now);
+          }
+        }
+      }
+    }
+    Map<String, String> all = new TreeMap<>(now);
+    was.rule()
+        .renamed()
+        .forEach((old, later) -> all.putIfAbsent(old, now.getOrDefault(later, later)));
+    all.keySet().removeIf(target::has);
+    return all;
+  }
+
+  private static void addRenamed(
+      PostgresConfig.Via was, Link.Via link, Map<String, String> renamed) {
+    Set<String> before = Set.copyOf(was.on().values());
+    Set<String> after =
+        link.pairs().stream().map(pair -> pair.other().name()).collect(Collectors.toSet());
+    Set<String> lost = Sets.difference(before, after);
+    Set<String> gained = Sets.difference(after, before);
+    if (lost.size() != gained.size() || lost.stream().anyMatch(link.target()::has)) {
+      return;
+    }
+    if (lost.size() == 1) {
+      renamed.putIfAbsent(Iterables.getOnlyElement(lost), Iterables.getOnlyElement(gained));
+    }
+    for (Link.Pair pair : link.pairs()) {
+      String other = was.on().get(pair.own().name());
+      if (other != null && lost.contains(other)) {
+        renamed.put(other, pair.other().name());
+      }
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package dev.cenotaph.postgres;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * The triggers of a table that others join, which follow its keys as they change hands.
+ *
+ * <p>The rows under a key stay with its last holder until someone else takes it. Nobody can take it
+ * while that would give them an erased subject's rows.
+ */
+final class KeyHolders {
+  private static final String NEW = "\" new\"";
+  private static final String OLD = "\" old\"";
+
+  private final PersonalTable table;
+  private final List<Link.Via> links;
+  private final Set<Column> deciding;
+  private final Claims claims = new Claims();
+
+  KeyHolders(Schema schema, PersonalTable table) {
+    this.table = table;
+    links = schema.linksTo(table);
+    deciding = new LinkedHashSet<>(schema.joinedColumns(table));
+    deciding.addAll(table.judgedColumns());
+  }
+
+  /** By name. Those that run before the write come after the judge, which may drop the row. */
+  Map<String, String> triggers(String member) {
+    Map<String, String> triggers = new LinkedHashMap<>();
+    if (!links.isEmpty()) {
+      String each =
+          " ON %s FOR EACH ROW WHEN (%%sNOT cenotaph.sweeping()) EXECUTE FUNCTION %s()"
+              .formatted(member, table.object("holders"));
+      String changed = "NOT " + WriteJudge.same(deciding) + " AND ";
+      triggers.put("zzz_cenotaph_key", "BEFORE INSERT OR DELETE" + each.formatted(""));
+      triggers.put("zzz_cenotaph_rekey", "BEFORE UPDATE" + each.formatted(changed));
+      triggers.put("zzz_cen_keyed", "AFTER INSERT OR DELETE" + each.formatted(""));
+      triggers.put("zzz_cen_rekeyed", "AFTER UPDATE" + each.formatted(changed));
+    }
+    return triggers;
+  }
+
+  /**
+   * A statement that records the keys of a row which a subscriber drops, as its sweep would have.
+   */
+  String noteDropped() {
+    return links.isEmpty() ? "" : "PERFORM " + table.object("dropped") + "(NEW);";
+  }
+
+  String functions() {
+    if (links.isEmpty()) {
+      return "";
+    }
+    return Quote.join(links, "", link -> rowTests(link) + askInUse(link))
+        + TableFunctions.function(
+            table.object("dropped") + "(" + NEW + " record) RETURNS void",
+            TableFunctions.AS_OWNER,
+            "BEGIN\n" + forEachLink(this::record) + "END")
+        + TableFunctions.function(
+            table.object("holders") + "() RETURNS trigger",
+            TableFunctions.AS_OWNER,
+            """
+            DECLARE
+              %1$s ALIAS FOR new;
+              %2$s ALIAS FOR old;
+            BEGIN
+              IF TG_WHEN = 'AFTER' THEN
+                IF TG_OP <> 'INSERT' THEN
+            %3$s    END IF;
+                IF TG_OP <> 'DELETE' THEN
+            %4$s    END IF;
+                RETURN NULL;
+              END IF;
+              IF TG_OP <> 'DELETE' AND cenotaph.leased() THEN
+            %5$s  END IF;
+              IF TG_OP <> 'INSERT' THEN
+            %6$s  END IF;
+              IF TG_OP = 'DELETE' THEN
+                RETURN OLD;
+              END IF;
+              RETURN NEW;
+            END"""
+                .formatted(
+                    NEW,
+                    OLD,
+                    forEachLink(link -> forget(link, OLD)),
+                    forEachLink(link -> forget(link, NEW)),
+                    forEachLink(this::refuseIfInUse),
+                    forEachLink(this::leave)));
+  }
+
+  private String forEachLink(Function<Link.Via, String> statement) {
+    return Quote.join(links, "", link -> statement.apply(link) + ";\n");
+  }
+
+  /** An erased subject's own write is left to the judge, which audits it. */
+  private String refuseIfInUse(Link.Via link) {
+    String question = TableFunctions.questionName("in_use", link);
+    String key =
+        "jsonb_build_array(" + Quote.list(link.pairs(), pair -> pair.other().in(NEW)) + ")";
+    return """
+        IF (CASE WHEN cenotaph.sees_all() THEN cenotaph_rules.ask_%1$s(%2$s)
+            ELSE cenotaph_private.newest('%1$s', %2$s) END)::boolean THEN
+          IF NOT cenotaph_private.dead(%3$s) THEN
+            PERFORM cenotaph_private.key_in_use(TG_RELID, %4$s);
+          END IF;
+        END IF"""
+        .formatted(
+            question, key, TableFunctions.bestClaim(table, NEW), Quote.text(link.table().name));
+  }
+
+  /**
+   * Until a sweep has recorded the key, a write that was sent before the erasure may yet add rows
+   * under it. After that, a row's stamp keeps it from the next holder, if it has one.
+   */
+  private String askInUse(Link.Via link) {
+    return TableFunctions.question(
+        "in_use",
+        link,
+        """
+        (SELECT CASE WHEN EXISTS (SELECT FROM (%1$s) c WHERE c.standing AND NOT (%2$s) AND NOT EXISTS (
+              SELECT FROM cenotaph.key r WHERE (%3$s OR %4$s) AND r.subject = c.subject AND r.generation = c.generation))
+            THEN NOT %5$s
+          WHEN NOT EXISTS (SELECT FROM cenotaph.key r WHERE %3$s) OR %5$s THEN false
+          ELSE %6$s END
+        FROM (SELECT %7$s FROM (SELECT %8$s) j) k)"""
+            .formatted(
+                claims.byJoin(link, "k"),
+                claims.isLive("c"),
+                link.files("r", "k"),
+                KeyForm.matches(Shares.forms(link), "r.hash", "k"),
+                claims.joinsLive(link, "k"),
+                call("has_erased_rows", link),
+                link.keyOf("j"),
+                Quote.list(
+                    link.pairs().stream().map(Link.Pair::other).distinct().toList(),
+                    column ->
+                        "($1 ->> %d)::%s AS %s"
+                            .formatted(
+                                link.pairs().stream()
+                                    .map(Link.Pair::other)
+                                    .toList()
+                                    .indexOf(column),
+                                TableFunctions.parameterType(column),
+                                column.sql()))));
+  }
+
+  /** It runs before the write, so that the rows which a cascade reaches still have their owners. */
+  private String leave(Link.Via link) {
+    return """
+        INSERT INTO cenotaph.former SELECT %s, c.subject, c.generation, %s, %s
+        FROM (SELECT %s) k, LATERAL (%s) c
+        WHERE (TG_OP = 'DELETE' OR NOT %s) AND c.standing AND %s ON CONFLICT DO NOTHING"""
+        .formatted(
+            link.form().hash("k"),
+            Quote.text(link.form().kind()),
+            link.form().texts("k"),
+            link.keyOf(OLD),
+            claims.all(table, OLD),
+            WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList()),
+            hasRows(link));
+  }
+
+  /** A key has no former holders if it has a live one, or leads to no row. */
+  private String forget(Link.Via link, String row) {
+    List<Link.Via> alike =
+        links.stream().filter(other -> other.form().kind().equals(link.form().kind())).toList();
+    return """
+        DELETE FROM cenotaph.former f USING (SELECT %s) k
+        WHERE %s AND CASE WHEN f.subject IS NOT NULL THEN %s OR NOT %s END"""
+        .formatted(
+            link.keyOf(row),
+            link.files("f", "k"),
+            claims.joinsLiveRow(link, "k"),
+            Quote.any(
+                alike,
+                other ->
+                    "(SELECT %s FROM (SELECT %s) k)".formatted(hasRows(other), other.keyOf(row))));
+  }
+
+  private static String hasRows(Link.Via link) {
+    return call("has_rows", link);
+  }
+
+  private static String call(String test, Link.Via link) {
+    return "cenotaph_rules.%s(%s)"
+        .formatted(
+            TableFunctions.questionName(test, link),
+            Quote.list(link.columns(), column -> column.in("k")));
+  }
+
+  private String rowTests(Link.Via link) {
+    return rowTest("has_rows", link, "true")
+        + rowTest(
+            "has_erased_rows", link, claims.pending(link, "t") + Claims.newerThanKey(link, "t"));
+  }
+
+  /**
+   * A function that says whether a key leads to such a row {@code t}. A joined table that is being
+   * renamed or restored may have one, and must not stop the writes to this table.
+   */
+  private static String rowTest(String name, Link.Via link, String condition) {
+    List<Link.Pair> pairs = link.pairs();
+    return TableFunctions.function(
+        "cenotaph_rules.%s(%s) RETURNS boolean"
+            .formatted(
+                TableFunctions.questionName(name, link),
+                Quote.list(pairs, pair -> pair.type().name())),
+        "SET jit = off",
+        """
+        BEGIN
+          RETURN EXISTS (SELECT FROM (SELECT %s) k, %s t WHERE %s AND %s);
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+          RETURN true;
+        END"""
+            .formatted(
+                Quote.list(
+                    pairs,
+                    pair ->
+                        pair.type().cast("$" + (pairs.indexOf(pair) + 1))
+                            + " AS "
+                            + pair.own().sql()),
+                link.table().name,
+                link.sameKey("t", "k"),
+                condition));
+  }
+
+  private String record(Link.Via link) {
+    return """
+        INSERT INTO cenotaph.key AS r SELECT DISTINCT %s, c.subject, c.generation, %s, f.position
+        FROM (SELECT %s) k, LATERAL (%s) c JOIN cenotaph.fence f USING (subject) WHERE %s AND NOT %s
+        ON CONFLICT (hash, subject, generation) DO UPDATE SET released = false"""
+        .formatted(
+            link.form().hash("k"),
+            Quote.text(link.form().kind()),
+            link.keyOf(NEW),
+            claims.all(table, NEW),
+            link.present("k"),
+            claims.joinsLive(link, "k"));
+  }
+}

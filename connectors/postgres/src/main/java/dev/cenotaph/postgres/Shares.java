@@ -1,0 +1,69 @@
+package dev.cenotaph.postgres;
+
+import java.util.List;
+
+/**
+ * The SQL for joined rows that an erased subject shared with a live one under the same key, such as
+ * the statements of a joint account. The key stays, so the sweep records that it was shared before
+ * it takes the subject out of the joined rows. The rows written before then are anonymized by that.
+ */
+final class Shares {
+  private Shares() {}
+
+  /** Whether losing one of the owners that the link gives changes a row. */
+  static boolean anonymizes(Link.Via link) {
+    return !link.table().anonymized().isEmpty();
+  }
+
+  static List<Link.Via> links(PersonalTable table) {
+    return table.viaLinks().stream().filter(Shares::anonymizes).toList();
+  }
+
+  static List<KeyForm> forms(Link.Via link) {
+    return link.forms().stream().map(KeyForm::shared).toList();
+  }
+
+  /**
+   * A query for the claims on whose account the row is yet to be anonymized, as {@link Claims#of}.
+   */
+  static String of(Claims claims, Link.Via link, String row) {
+    PersonalTable table = link.table();
+    String share = claims.alias();
+    return "SELECT %1$s.subject, %1$s.generation, false AS standing FROM cenotaph.key %1$s WHERE %2$s AND %3$s AND NOT %4$s"
+        .formatted(
+            share,
+            KeyForm.matches(forms(link), share + ".hash", row),
+            table.rule.stamped()
+                ? share + ".position > " + Rule.STAMP.in(row)
+                : "NOT " + share + ".released",
+            claims.anonymizedFor(table, row, share));
+  }
+
+  /** That the row {@code t} is yet to be anonymized for the subject {@code w}. */
+  static String owed(Claims claims, Link.Via link) {
+    return "EXISTS (SELECT FROM (%s) c WHERE c.subject = w.subject AND c.generation <= w.through)"
+        .formatted(of(claims, link, "t"));
+  }
+
+  /** FROM and WHERE clauses for those rows. */
+  static String from(Claims claims, Link.Via link) {
+    return """
+        FROM (SELECT DISTINCT %s FROM cenotaph.hint h WHERE h.subject = w.subject AND h.kind = %s) k, %s t
+        WHERE %s AND %s"""
+        .formatted(
+            link.form().columns("h.key"),
+            Quote.text(link.form().shared().kind()),
+            link.table().name,
+            link.sameKey("t", "k"),
+            owed(claims, link));
+  }
+
+  /**
+   * A statement for the subjects {@code w} of whom nothing is left. Without it, a table that has no
+   * stamps would have the other owners' later rows anonymized too.
+   */
+  static String settle(Link.Via link) {
+    return "UPDATE cenotaph.key k SET released = true FROM w WHERE %s AND k.generation <= w.through AND NOT k.released"
+        .formatted(Quote.any(forms(link), form -> JoinKeys.ofSubject("k", form)));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.Retained;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A database that release 0.2.0 attached and ran. It erased ann, di and ed, who have kept rows, and
+ * erased and reopened cy. Then two of its bugs struck: flo took di's address and got her kept
+ * order, and a change of type made it forget ed's phone number and left cy's history undated.
+ */
+class UpgradeTest extends AttachedBank {
+  private static final String TABLES =
+      """
+      {"name": "public.users", "subject": "id"},
+      {"name": "public.logins", "via": {"table": "public.users", "on": {"email": "email"}}},
+      {"name": "public.orders", "via": {"table": "public.users", "on": {"email": "email"}}},
+      {"name": "public.invoices", "via": {"table": "public.orders", "on": {"order_id": "id"}}, %1$s},
+      {"name": "public.calls", "via": {"table": "public.users", "on": {"phone": "phone"}}, %1$s},
+      {"name": "public.bills", "subject": "customer", "anonymize": ["payer"]},
+      {"name": "public.history", "subject": "customer", "generation_column": false}"""
+          .formatted("\"keep\": {\"for\": \"500 years\", \"why\": \"tax\"}");
+  private static final String ROWS =
+      """
+      SELECT place FROM logins UNION ALL SELECT ship_to FROM orders UNION ALL SELECT card FROM invoices
+      UNION ALL SELECT about FROM calls UNION ALL SELECT concat('bill of ', payer) FROM bills
+      UNION ALL SELECT what FROM history UNION ALL SELECT id FROM users""";
+
+  @Test
+  void itOpensWholeAndWhatOldBugsLeftIsFound() throws Exception {
+    server.load("format-2-shop.sql.gz");
+    server.sql(
+        "UPDATE cenotaph.state SET node = 'test'; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
+    List<String> stored = server.sql(ROWS);
+    long repairedAtMs =
+        Long.parseLong(server.sql("SELECT repaired_at_ms FROM cenotaph.state").get(0));
+    config =
+        new PostgresConfig(
+            config.url(),
+            List.of(PostgresConfig.Listed.of("public.users", "id")),
+            List.of(),
+            null,
+            false);
+    config = listing(TABLES);
+    assertThatIOException().isThrownBy(this::open).withMessageContaining("older release");
+
+    new Attachment(config).attach();
+    open();
+
+    Connection client = connect("app");
+    server.sql("SELECT cenotaph.rows_are_new('history', 'cy')");
+    assertThat(server.sql(ROWS)).containsExactlyInAnyOrderElementsOf(stored);
+    assertThat(store.verifier().survey().getRepairedAtMs()).isGreaterThan(repairedAtMs);
+    assertThat(sql(client, ROWS))
+        .containsExactlyInAnyOrder(
+            "bo",
+            "login of bo",
+            "order of bo",
+            "card of bo",
+            "call of bo",
+            "bill of Bo",
+            "history of bo",
+            "cy",
+            "history of cy",
+            "bill of ",
+            "flo",
+            "order of di",
+            "card of di");
+    assertThat(
+            server.sql(
+                "SELECT concat(relation, ' ', subject, predecessors) FROM cenotaph.undated ORDER BY 1"))
+        .containsExactly("invoices flo{di}", "orders flo{di}");
+    assertThatIOException()
+        .isThrownBy(() -> sweep("di", 9))
+        .withMessageContaining("cenotaph.undated");
+    assertThat(store.engine().sweep(List.of(all("ann"), all("ed"), new Target("cy", 2)), 9))
+        .containsOnly(0);
+    assertThat(inspect("ed").getRetainedList())
+        .extracting(Retained::getTable)
+        .containsExactly("public.calls");
+    assertFails("CE001", client, "INSERT INTO logins VALUES ('ann@x')");
+    assertFails("CE001", client, "UPDATE bills SET payer = 'Ann' WHERE id = 1");
+
+    sql(client, "INSERT INTO users VALUES ('gus', 'ann@x')");
+    assertThat(sql(client, ROWS)).doesNotContain("order of ann", "card of ann");
+  }
+}

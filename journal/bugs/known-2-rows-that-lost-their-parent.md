@@ -1,0 +1,31 @@
+# Rows that had lost their parent were left by a complete erasure
+
+## Found by
+
+The project's own journal and manual.
+
+## How it showed
+
+A customer moved house, or the app deleted a parent row. The old address and the parent's children had no owner, and stayed through the erasure.
+
+## Cause
+
+Ownership was worked out from the present joins alone.
+
+## Fix
+
+When a key leaves its last row in the parent, and rows remain under it, `cenotaph.former` records its holder. That claim stands until someone else
+takes the key, and hides, exports and sweeps as any other does.
+
+## Test
+
+`OwnerlessRowsTest.theAddressesThatACustomerHasLeftStayTheirs`, `soDoTheRowsOfAParentThatTheAppHasDeleted` and `untilSomeoneElseTakesTheKey`.
+
+## Cost
+
+A delete or a change of key in a parent looks for rows under the key. Rows that lost their parent before the upgrade still have no owner, and still
+raise the patrol's alert.
+
+## What failed
+
+The test of that alert used a customer's old address, which now has an owner. It uses rows that never had one.
