@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.ThreadLoop;
@@ -123,6 +124,11 @@ public final class LiveParticipant implements AutoCloseable {
         () -> participant.maintenance().filter(Maintenance::purgeOverdue).isPresent() ? 1 : 0);
     gauge("cenotaph.gate.held.bytes", participant::heldBytes);
     gauge("cenotaph.audit.spool.bytes", participant::spoolBytes);
+  }
+
+  /** No request passes the gate before these know of every revocation that preceded it. */
+  public void keepCurrent(Grants grants) {
+    link.keepCurrent(grants);
   }
 
   public Participant participant() {

@@ -56,6 +56,7 @@ final class AgentIncarnation implements Closeable {
             node.meters(),
             standby);
     parts.register(live::close);
+    live.keepCurrent(node.grants());
     parts.register(store);
     participant = live.participant();
     participant.open();

@@ -65,8 +65,8 @@ final class Admission extends Handler.Wrapper {
   @Override
   public boolean handle(Request request, Response response, Callback done) throws EofException {
     ClientConnection connection = sockets.of(request);
-    Grant caller =
-        grants.authenticate(request.getHeaders().get(HttpHeader.AUTHORIZATION)).orElse(null);
+    String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+    Grant caller = grants.authenticate(authorization).orElse(null);
     if (caller != null) {
       connection.identify(caller.name());
     }
@@ -91,6 +91,9 @@ final class Admission extends Handler.Wrapper {
       // This handler reads no body, never blocks and gives a short answer, so it needs no
       // admission.
       exchange.run(getHandler());
+    } else if (caller == null && grants.mayBeNew(authorization)) {
+      exchange.refuse(
+          new Problem(isWrite(request) ? 421 : 503, Grants.MAY_BE_NEW).with("reason", "cut_off"));
     } else if (caller == null) {
       exchange.runInTurn(getHandler(), ResourcePool.Size.LARGE);
     } else {

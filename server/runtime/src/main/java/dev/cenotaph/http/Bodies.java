@@ -57,6 +57,8 @@ public final class Bodies {
         body = Bytes.concat(body, in.readNBytes(maxBytes + 1 - body.length));
       }
       if (body.length <= maxBytes) {
+        // The caller can make a body take any time.
+        Routes.recheck(context);
         return body;
       }
     }

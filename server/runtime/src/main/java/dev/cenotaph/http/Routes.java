@@ -1,5 +1,6 @@
 package dev.cenotaph.http;
 
+import java.util.function.BooleanSupplier;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
@@ -71,10 +72,16 @@ public final class Routes {
 
   /** For a handler that has waited or runs long: a 401 if its caller's token is now revoked. */
   public static void recheck(Context context) {
-    Grants grants = Objects.requireNonNull(context.attribute(GRANTS));
-    if (!grants.stands(caller(context))) {
+    if (!standing(context).getAsBoolean()) {
       throw new Problem(401, "The token was revoked");
     }
+  }
+
+  /** Tells, later and on any thread, whether the caller's token still stands. */
+  public static BooleanSupplier standing(Context context) {
+    Grants grants = Objects.requireNonNull(context.attribute(GRANTS));
+    Grant caller = caller(context);
+    return () -> grants.stands(caller);
   }
 
   /** Every call that takes a token, as its method and path. */

@@ -43,6 +43,7 @@ final class TokenFollower implements AutoCloseable {
     this.config = config;
     this.grants = grants;
     saved = grants.tokenList();
+    grants.inTouch(false);
     channels =
         config.cluster().authority().stream().map(at -> Channels.peer(config, at.rpc())).toList();
     // An authority node need not wait. It serves only once it has caught up, and by then it has the
@@ -82,7 +83,11 @@ final class TokenFollower implements AutoCloseable {
 
               @Override
               public void onCompleted() {
-                loop.execute(() -> noteTried(channel));
+                loop.execute(
+                    () -> {
+                      answered.remove(channel);
+                      noteTried(channel);
+                    });
                 loop.schedule(RETRY, () -> follow(channel));
               }
             });
@@ -105,7 +110,9 @@ final class TokenFollower implements AutoCloseable {
   /** A change is acknowledged by a majority, so any other majority includes one that has it. */
   private void noteTried(ManagedChannel channel) {
     tried.add(channel);
-    if (answered.size() > channels.size() / 2 || tried.size() == channels.size()) {
+    boolean majority = answered.size() > channels.size() / 2;
+    grants.inTouch(majority);
+    if (majority || tried.size() == channels.size()) {
       current.complete(true);
     }
   }

@@ -1,5 +1,8 @@
 package dev.cenotaph.http;
 
+import dev.cenotaph.protocol.v1.TokenList;
+import dev.cenotaph.protocol.v1.Token;
+import io.javalin.http.Handler;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +92,30 @@ class HttpServerTest {
   @AfterAll
   void stop() {
     server.close();
+  }
+
+  @Test
+  void aTokenThatIsRevokedWhileItsBodyArrivesStartsNothing() throws IOException {
+    Node own = node(0);
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    Handler slow =
+        call -> {
+          begun.complete(null);
+          call.result("Done with " + Bodies.bytes(call, Bodies.JSON_BYTES).length);
+        };
+    try (HttpServer guarded =
+            HttpServer.start(own, () -> true, routes -> routes.post("/slow", slow, Role.WRITER));
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), guarded.port())) {
+      String head = "POST /slow HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer wr\r\n";
+      socket.getOutputStream().write((head + "Content-Length: 80000\r\n\r\n").getBytes(US_ASCII));
+      socket.getOutputStream().write(new byte[40_000]);
+      begun.join();
+      Token revoked = Grant.of("app", Role.WRITER, "wr").toMessage().toBuilder().setRevokedIn(1).build();
+      own.grants().learn(TokenList.newBuilder().setVersion(1).addTokens(revoked).build());
+      socket.getOutputStream().write(new byte[40_000]);
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), US_ASCII)).endsWith("401");
+    }
   }
 
   @Test

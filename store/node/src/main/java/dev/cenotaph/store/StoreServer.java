@@ -48,6 +48,7 @@ public final class StoreServer {
           (copy, engine) -> {
             var live =
                 new LiveParticipant(node.config(), copy.identity(), engine, node.meters(), spool);
+            live.keepCurrent(node.grants());
             newest.put(copy.identity().shard(), live.participant());
             return wrap.apply(live);
           };

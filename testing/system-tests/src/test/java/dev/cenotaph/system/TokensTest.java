@@ -1,5 +1,8 @@
 package dev.cenotaph.system;
 
+import dev.cenotaph.core.Io;
+import java.util.concurrent.CompletableFuture;
+import dev.cenotaph.client.ClientOptions;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,6 +84,34 @@ class TokensTest {
     cluster.node("ledger-0").start();
     assertThat(firstAnswer(cluster.tokens.writer())).isEqualTo(401);
     cluster.send("ledger-0", fresh, "GET", "/v1/status", "").expect(200);
+  }
+
+  @Test
+  void aNodeThatMissedTokenChangesNeitherDeniesTheNewTokenNorServesTheRevokedOne()
+      throws Exception {
+    cluster.node("ledger-0").kill();
+    String fresh = create("fresh", "writer");
+    cluster.operate("POST", "/v1/tokens/writer/revoke", Map.of()).expect(200);
+    cluster.processes.down();
+    cluster.node("ledger-0").start();
+
+    assertThat(firstAnswer(fresh)).isEqualTo(421);
+    assertThat(put("ledger-0", "not a token")).isEqualTo(401);
+    try (CenotaphClient client =
+        new CenotaphClient(
+            cluster.layout.cluster(), fresh, ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)))) {
+      Write write = Write.put("ann", 1, "key", ByteString.copyFromUtf8("value"));
+      assertThat(client.store("ledger").write(write).join()).isNotInstanceOf(Outcome.Invalid.class);
+    }
+
+    // A write waits at the gate for the authority, so the one that is there when it returns is old.
+    CompletableFuture<Integer> revoked =
+        CompletableFuture.supplyAsync(
+            () -> soon().until(() -> put("ledger-0", cluster.tokens.writer()), code -> code != 503));
+    List.of("authority-0", "authority-1", "authority-2").forEach(name -> Io.run(cluster.node(name)::start));
+    assertThat(revoked.join()).isEqualTo(401);
+    assertThat(cluster.firstCount("ledger-0", "probe")).isZero();
+    soon().until(() -> put("ledger-0", fresh) == 200);
   }
 
   @Test

@@ -37,6 +37,11 @@ public record Grant(String name, Role role, String tokenSha256, List<String> sto
     return BaseEncoding.base16().lowerCase().encode(bytes);
   }
 
+  /** Whether {@link #newToken} could have given this. */
+  static boolean wellFormed(String token) {
+    return token.length() == 2 * TOKEN_BYTES && BaseEncoding.base16().lowerCase().canDecode(token);
+  }
+
   /** False only for a writer's token that is limited to other stores. */
   public boolean mayUse(String store) {
     return role != Role.WRITER || stores.isEmpty() || stores.contains(store);

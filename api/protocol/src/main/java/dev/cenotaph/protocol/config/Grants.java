@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds who holds a bearer token, in the node's configuration or in the authority's token list. */
 public final class Grants {
+  public static final String MAY_BE_NEW =
+      "This node does not know the token, and cannot reach the authority to ask. Nothing was done";
+
   private static final String SCHEME = "Bearer ";
 
   private final List<Token> configured;
   private final @Nullable String store;
-  private TokenList tokenList = TokenList.getDefaultInstance();
+  private volatile boolean inTouch = true;
+  private volatile TokenList tokenList = TokenList.getDefaultInstance();
   private volatile Map<String, Grant> byHash;
   private volatile CompletableFuture<?> current = CompletableFuture.completedFuture(null);
 
@@ -51,10 +55,23 @@ public final class Grants {
 
   /** The grant behind the value of an {@code Authorization} header. */
   public Optional<Grant> authenticate(@Nullable String header) {
-    if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      return Optional.empty();
-    }
-    return Optional.ofNullable(byHash.get(Grant.hash(header.substring(SCHEME.length()).trim())));
+    return tokenIn(header).map(Grant::hash).map(byHash::get);
+  }
+
+  /**
+   * Whether a header that names no grant may hold a token that was created while this node was down
+   * or cut off. Its caller should ask again, and not be told that the token is invalid.
+   */
+  public boolean mayBeNew(@Nullable String header) {
+    boolean behind = !inTouch;
+    Optional<String> hash = tokenIn(header).filter(Grant::wellFormed).map(Grant::hash);
+    // The list that has the token may have arrived since the caller looked.
+    return hash.filter(one -> byHash.containsKey(one) || (behind && !listed(one))).isPresent();
+  }
+
+  /** Says whether a majority of the authority is sending its token lists. */
+  public void inTouch(boolean hearing) {
+    inTouch = hearing;
   }
 
   /** Whether a grant that was authenticated earlier is still in force. */
@@ -85,8 +102,10 @@ public final class Grants {
                     revoked.getSha256(),
                     revoked,
                     (one, next) -> one.getRevokedIn() != 0 ? one : next));
-    tokenList = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
-    byHash = live(merge(configured, tokenList));
+    TokenList merged = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
+    // In this order, because whoever sees the version relies on its revocations.
+    byHash = live(merge(configured, merged));
+    tokenList = merged;
   }
 
   /** Says that revocations may be missing until the future, which must not fail, completes. */
@@ -103,8 +122,18 @@ public final class Grants {
   }
 
   /** The merge of every token list that this node has received. */
-  public synchronized TokenList tokenList() {
+  public TokenList tokenList() {
     return tokenList;
+  }
+
+  private boolean listed(String sha256) {
+    return tokenList.getTokensList().stream().anyMatch(token -> token.getSha256().equals(sha256));
+  }
+
+  private static Optional<String> tokenIn(@Nullable String header) {
+    return Optional.ofNullable(header)
+        .filter(text -> text.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
+        .map(text -> text.substring(SCHEME.length()).trim());
   }
 
   private static Map<String, Grant> live(List<Token> tokens) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import java.util.function.BooleanSupplier;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
@@ -22,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class Callers implements ServerInterceptor {
   static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-  static final Status NO_TOKEN =
+  private static final Status NO_TOKEN =
       Status.UNAUTHENTICATED.withDescription("Send a valid bearer token");
   private static final Context.Key<Grant> CALLER = Context.key("caller");
+  private static final Context.Key<BooleanSupplier> STANDS = Context.key("stands");
 
   private final Grants grants;
 
@@ -44,6 +46,11 @@ public final class Callers implements ServerInterceptor {
           .asRuntimeException();
     }
     return caller;
+  }
+
+  /** Tells, later and on any thread, whether the token of the call being served still stands. */
+  public static BooleanSupplier standing() {
+    return STANDS.get();
   }
 
   static Grant current() {
@@ -70,7 +77,7 @@ public final class Callers implements ServerInterceptor {
             && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name()))) {
       call.close(
           caller == null
-              ? NO_TOKEN
+              ? refusal(grants, headers.get(AUTHORIZATION))
               : NO_TOKEN.withDescription("A node's token needs that node's certificate"),
           new Metadata());
       return new ServerCall.Listener<>() {};
@@ -80,12 +87,18 @@ public final class Callers implements ServerInterceptor {
       call.close(Status.PERMISSION_DENIED.withDescription(limit), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    Context context = Context.current().withValue(CALLER, caller);
+    BooleanSupplier stands = () -> grants.stands(caller);
+    Context context = Context.current().withValues(CALLER, caller, STANDS, stands);
     if (caller.role() == Role.NODE) {
       return Contexts.interceptCall(context, call, headers, next);
     }
-    RevocableCall<Q, R> revocable = new RevocableCall<>(call, () -> grants.stands(caller));
+    RevocableCall<Q, R> revocable = new RevocableCall<>(call, stands);
     return revocable.guard(Contexts.interceptCall(context, revocable, headers, next));
+  }
+
+  /** For a header that names no grant. */
+  static Status refusal(Grants grants, @Nullable String header) {
+    return grants.mayBeNew(header) ? Status.UNAVAILABLE.withDescription(Grants.MAY_BE_NEW) : NO_TOKEN;
   }
 
   /** Whether a connection has that node's certificate, or has no TLS at all. */

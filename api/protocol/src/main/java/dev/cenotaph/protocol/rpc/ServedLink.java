@@ -162,7 +162,7 @@ final class ServedLink extends FrameLink {
     }
     Grant caller = grants.authenticate(hello.text).orElse(null);
     if (caller == null) {
-      turnAway(Callers.NO_TOKEN);
+      turnAway(Callers.refusal(grants, hello.text));
       return;
     }
     greeted = true;

@@ -278,7 +278,7 @@ public final class Barrier {
 
   private void receiveRelayed(BarrierReply reply) {
     if (reply.getRoster() > roster) {
-      // Some node has been replaced or retired, and only the authority knows whether this one has.
+      // A node was replaced or retired, or a token revoked. Only the authority can say which.
       router.relayAnswered(reply.getRound());
       requestOfAll();
     } else if (absorb(fences, reply, listener::fetched)) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant.rpc;
 
+import dev.cenotaph.protocol.v1.TokenList;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -48,6 +50,8 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private final List<Member> members;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
 
+  private volatile Grants grants = new Grants(List.of());
+
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
     authorityNodes = config.cluster().authority().size();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
@@ -61,6 +65,16 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
                         dial.apply(node),
                         meters.timer("cenotaph.barrier.round.trip", "member", node.name())))
             .toList();
+  }
+
+  /** Has these learn each token list that a barrier's reply carries, before the reply counts. */
+  public synchronized void keepCurrent(Grants nodeGrants) {
+    nodeGrants.learn(grants.tokenList());
+    grants = nodeGrants;
+  }
+
+  private synchronized void learn(TokenList tokens) {
+    grants.learn(tokens);
   }
 
   @Override
@@ -80,7 +94,10 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public void barrier(int member, BarrierRequest request) {
-    members.get(member).send(member, request);
+    long version = grants.tokenList().getVersion();
+    members
+        .get(member)
+        .send(member, version == 0 ? request : request.toBuilder().setTokensVersion(version).build());
   }
 
   @Override
@@ -183,6 +200,9 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
       @Override
       public void onNext(BarrierReply reply) {
         roundTrips.answered(reply.getRound());
+        if (reply.hasTokens() && number < authorityNodes) {
+          learn(reply.getTokens());
+        }
         listener.accept(reply, number);
       }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.protocol.v1.TokenList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.state.CopyId;
@@ -151,6 +152,10 @@ public final class Barriers {
     Directives directives = view.directives(request.getFrom().getNode());
     if (directives.getVersion() > request.getDirectivesVersion()) {
       reply.setDirectives(directives);
+    }
+    TokenList tokens = view.controls().saved().getTokenList();
+    if (tokens.getVersion() > request.getTokensVersion()) {
+      reply.setTokens(tokens);
     }
     CopyId copy = CopyId.of(request.getFrom());
     ShardState shard = view.shards().state(copy);

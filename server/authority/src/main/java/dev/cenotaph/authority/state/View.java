@@ -212,7 +212,7 @@ public final class View {
         : Standing.CURRENT;
   }
 
-  /** Rises whenever any node's {@link #standing} may change. */
+  /** Rises whenever any node's {@link #standing} may change, and when a token is revoked. */
   public long roster() {
     return roster.get();
   }
@@ -225,6 +225,9 @@ public final class View {
   private long countRoster() {
     return epoch.number()
         + completion.nodes().stream().mapToLong(NodeState::incarnation).sum()
+        + controls.saved().getTokenList().getTokensList().stream()
+            .filter(token -> token.getRevokedIn() != 0)
+            .count()
         + completion.registry().stores().size()
         + completion.registry().stores().stream().filter(Registration::hasRetired).count();
   }

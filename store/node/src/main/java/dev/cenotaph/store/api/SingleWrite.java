@@ -1,5 +1,6 @@
 package dev.cenotaph.store.api;
 
+import java.util.function.BooleanSupplier;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -10,13 +11,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A write that travels alone. */
-record SingleWrite(Requests requests, CompletableFuture<Optional<Rejection>> outcome)
+record SingleWrite(Requests requests, BooleanSupplier tokenStands, CompletableFuture<Optional<Rejection>> outcome)
     implements Outcomes {
   /** Completes with nothing once the write is durable, or with why it was rejected. */
-  static CompletableFuture<Optional<Rejection>> submit(Requests requests, Write write) {
-    SingleWrite single = new SingleWrite(requests, new CompletableFuture<>());
+  static CompletableFuture<Optional<Rejection>> submit(Requests requests, BooleanSupplier tokenStands, Write write) {
+    SingleWrite single = new SingleWrite(requests, tokenStands, new CompletableFuture<>());
     new StreamWriters(requests.router()).write(List.of(write), true, single);
     return single.outcome;
+  }
+
+  @Override
+  public boolean permitted() {
+    return tokenStands.getAsBoolean();
   }
 
   @Override

@@ -82,7 +82,10 @@ final class StoreRoutes {
             call,
             reads.page(Exchange.of(call).memory(), query.apply(call)),
             page -> BoundedReads.length(page.rows()),
-            page -> rows.write(call, page));
+            page -> {
+Routes.recheck(call);
+rows.write(call, page);
+});
   }
 
   private void get(Context call) {
@@ -97,6 +100,7 @@ final class StoreRoutes {
         row,
         found -> found.map(open -> open.row().value().size()).orElse(0L),
         found -> {
+          Routes.recheck(call);
           try (OpenRow open = found.orElseThrow(() -> new Problem(404, "There is no such row"))) {
             call.contentType(ContentType.APPLICATION_OCTET_STREAM)
                 .header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff")
@@ -112,7 +116,10 @@ final class StoreRoutes {
     AsyncReply.answer(
         call,
         reads.atGate(Exchange.of(call).memory(), () -> requests.count(subject)),
-        count -> Bodies.write(call, Map.of("rows", count)));
+        count -> {
+Routes.recheck(call);
+Bodies.write(call, Map.of("rows", count));
+});
   }
 
   private void take(Context call) throws IOException {

@@ -1,5 +1,7 @@
 package dev.cenotaph.store.api;
 
+import dev.cenotaph.protocol.rpc.Callers;
+import java.util.function.BooleanSupplier;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Ids;
@@ -32,6 +34,7 @@ final class UploadCall implements StreamObserver<Mutation> {
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor steps;
   private final Claim room;
+  private final BooleanSupplier tokenStands = Callers.standing();
   private @Nullable Upload started;
   private Mutation first = Mutation.getDefaultInstance();
   private boolean ended;
@@ -107,7 +110,7 @@ final class UploadCall implements StreamObserver<Mutation> {
     Sender sender = first.hasSender() ? first.getSender() : null;
     Write write = Write.of(first.getId(), first, started.finish(), sender);
     end();
-    SingleWrite.submit(requests, write).thenAccept(this::answer);
+    SingleWrite.submit(requests, tokenStands, write).thenAccept(this::answer);
   }
 
   private void turnAway(TurnedAway why) {

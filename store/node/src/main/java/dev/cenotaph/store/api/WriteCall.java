@@ -1,5 +1,7 @@
 package dev.cenotaph.store.api;
 
+import dev.cenotaph.protocol.rpc.Callers;
+import java.util.function.BooleanSupplier;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
@@ -64,6 +66,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private final Executor sender;
   private final AtomicInteger openStreams;
   private final Claim memory = CallCosts.claimForUnsent();
+  private final BooleanSupplier tokenStands = Callers.standing();
 
   // Guarded by this.
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
@@ -144,6 +147,11 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   @Override
   public void onCompleted() {
     finish(null);
+  }
+
+  @Override
+  public boolean permitted() {
+    return tokenStands.getAsBoolean();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.api;
 
+import dev.cenotaph.http.Routes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.engines.Value;
@@ -48,9 +49,10 @@ record WriteRoutes(Requests requests) {
         new Write(0, named.subject(), named.generation(), named.key(), value, null, idempotencyKey);
     AsyncReply.answer(
         context,
-        SingleWrite.submit(requests, write),
+        SingleWrite.submit(requests, Routes.standing(context), write),
         rejection -> {
           if (rejection.isPresent()) {
+            Routes.recheck(context);
             throw problem(context, named, rejection.get());
           }
           Bodies.write(context, named);
@@ -85,6 +87,7 @@ record WriteRoutes(Requests requests) {
     try (Upload upload =
         requests.router().holding(named.subject()).upload(named.subject(), named.generation())) {
       for (; piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
+        Routes.recheck(context);
         if (!upload.append(UnsafeByteOperations.unsafeWrap(piece))) {
           throw Failure.problem(requests.turnAway(requests.tooLarge()));
         }

@@ -33,6 +33,10 @@ public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, 
 
   @Override
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
+    if (!answers.outcomes().permitted()) {
+      answers.turnAway(admitted, TurnedAway.Cause.INVALID, "The token was revoked");
+      return CompletableFuture.completedFuture(null);
+    }
     Repeats.Sorted sorted = repeats.sort(admitted);
     if (!sorted.tooLate().isEmpty()) {
       answers.turnAway(
