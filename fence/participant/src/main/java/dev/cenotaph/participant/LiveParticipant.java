@@ -1,6 +1,5 @@
 package dev.cenotaph.participant;
 
-import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.ThreadLoop;
@@ -8,6 +7,7 @@ import dev.cenotaph.participant.audit.SpoolShipper;
 import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.micrometer.core.instrument.Gauge;

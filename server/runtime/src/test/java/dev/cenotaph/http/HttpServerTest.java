@@ -1,8 +1,5 @@
 package dev.cenotaph.http;
 
-import dev.cenotaph.protocol.v1.TokenList;
-import dev.cenotaph.protocol.v1.Token;
-import io.javalin.http.Handler;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +15,9 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
+import io.javalin.http.Handler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -110,7 +110,8 @@ class HttpServerTest {
       socket.getOutputStream().write((head + "Content-Length: 80000\r\n\r\n").getBytes(US_ASCII));
       socket.getOutputStream().write(new byte[40_000]);
       begun.join();
-      Token revoked = Grant.of("app", Role.WRITER, "wr").toMessage().toBuilder().setRevokedIn(1).build();
+      Token revoked =
+          Grant.of("app", Role.WRITER, "wr").toMessage().toBuilder().setRevokedIn(1).build();
       own.grants().learn(TokenList.newBuilder().setVersion(1).addTokens(revoked).build());
       socket.getOutputStream().write(new byte[40_000]);
 

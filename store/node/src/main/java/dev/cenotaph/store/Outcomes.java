@@ -5,8 +5,8 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import java.util.List;
 
 /**
- * Hears what became of submitted writes. Each write meets exactly one of the last three methods. They are
- * called on any thread, the submitter's included, and must not block or throw.
+ * Hears what became of submitted writes. Each write meets exactly one of the last three methods.
+ * They are called on any thread, the submitter's included, and must not block or throw.
  */
 public interface Outcomes {
   /** Whether the submitter may still write, asked once its writes have passed the gate. */

@@ -77,6 +77,7 @@ class RightsTest {
           Peer/AwaitVouched: authority-1
           Peer/Cleared: authority-1
           Peer/Sighted: authority-1
+          Peer/Time: authority-1
           Shards/Watch: operator auditor writer other-writer authority-1 copy-0 notes-0
           Survivor/Admit: authority-1
           Survivor/Fetch: authority-1

@@ -1,15 +1,14 @@
 package dev.cenotaph.system;
 
-import dev.cenotaph.core.Io;
-import java.util.concurrent.CompletableFuture;
-import dev.cenotaph.client.ClientOptions;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.client.ClientOptions;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,7 +99,9 @@ class TokensTest {
     assertThat(put("ledger-0", "not a token")).isEqualTo(401);
     try (CenotaphClient client =
         new CenotaphClient(
-            cluster.layout.cluster(), fresh, ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)))) {
+            cluster.layout.cluster(),
+            fresh,
+            ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)))) {
       Write write = Write.put("ann", 1, "key", ByteString.copyFromUtf8("value"));
       assertThat(client.store("ledger").write(write).join()).isNotInstanceOf(Outcome.Invalid.class);
     }
@@ -107,8 +109,10 @@ class TokensTest {
     // A write waits at the gate for the authority, so the one that is there when it returns is old.
     CompletableFuture<Integer> revoked =
         CompletableFuture.supplyAsync(
-            () -> soon().until(() -> put("ledger-0", cluster.tokens.writer()), code -> code != 503));
-    List.of("authority-0", "authority-1", "authority-2").forEach(name -> Io.run(cluster.node(name)::start));
+            () ->
+                soon().until(() -> put("ledger-0", cluster.tokens.writer()), code -> code != 503));
+    List.of("authority-0", "authority-1", "authority-2")
+        .forEach(name -> Io.run(cluster.node(name)::start));
     assertThat(revoked.join()).isEqualTo(401);
     assertThat(cluster.firstCount("ledger-0", "probe")).isZero();
     soon().until(() -> put("ledger-0", fresh) == 200);

@@ -194,7 +194,7 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public byte[] firstCertificate(String subject) throws IOException {
-      return new ProofCalls(http).certificate(http.erasuresOf(subject).get(0));
+      return new ProofCalls(http).certificate(http.erasuresOf(subject).get(0).toString());
     }
 
     @Override

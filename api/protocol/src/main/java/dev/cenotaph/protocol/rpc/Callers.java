@@ -1,6 +1,5 @@
 package dev.cenotaph.protocol.rpc;
 
-import java.util.function.BooleanSupplier;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
@@ -15,6 +14,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,9 @@ public final class Callers implements ServerInterceptor {
 
   /** For a header that names no grant. */
   static Status refusal(Grants grants, @Nullable String header) {
-    return grants.mayBeNew(header) ? Status.UNAVAILABLE.withDescription(Grants.MAY_BE_NEW) : NO_TOKEN;
+    return grants.mayBeNew(header)
+        ? Status.UNAVAILABLE.withDescription(Grants.MAY_BE_NEW)
+        : NO_TOKEN;
   }
 
   /** Whether a connection has that node's certificate, or has no TLS at all. */

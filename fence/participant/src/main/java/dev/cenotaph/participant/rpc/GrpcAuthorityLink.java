@@ -1,8 +1,7 @@
 package dev.cenotaph.participant.rpc;
 
-import dev.cenotaph.protocol.v1.TokenList;
-import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
@@ -23,6 +22,7 @@ import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.WitnessGrpc;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -97,7 +97,8 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     long version = grants.tokenList().getVersion();
     members
         .get(member)
-        .send(member, version == 0 ? request : request.toBuilder().setTokensVersion(version).build());
+        .send(
+            member, version == 0 ? request : request.toBuilder().setTokensVersion(version).build());
   }
 
   @Override

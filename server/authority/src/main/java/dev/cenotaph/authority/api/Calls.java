@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -79,12 +78,16 @@ public final class Calls {
     return Ids.subject(context.pathParam("subject"));
   }
 
-  /** The erasure that the path names. */
+  /** The erasure that the path names. A held request's id leads to it once it has started. */
   public static Erasure erasure(Authority authority, Context context) {
-    Long id = Longs.tryParse(context.pathParam("id"));
-    Optional<Erasure> erasure =
-        id == null || id < 1 ? Optional.empty() : await(authority.erasure(id));
-    return erasure.orElseThrow(() -> new Problem(404, "No erasure has this id"));
+    String id = context.pathParam("id");
+    ErasureView found =
+        await(authority.controls().read(view -> ErasureView.find(view, id)))
+            .orElseThrow(() -> new Problem(404, "No erasure has this id"));
+    if (found.generation() == null) {
+      throw new Problem(409, "This request has not become an erasure");
+    }
+    return await(authority.erasure(Long.parseLong(found.id()))).orElseThrow();
   }
 
   /** The subject that a list is narrowed to, or the empty string. */

@@ -85,10 +85,7 @@ record ErasureFilter(
     if (!allows(State.PARTIAL) && !allows(State.COMPLETE)) {
       return Positions.NONE;
     }
-    Positions positions =
-        Positions.range(
-            sinceMs == Long.MIN_VALUE ? 1 : catalog.lastBefore(sinceMs) + 1,
-            untilMs == Long.MAX_VALUE ? through : Math.min(through, catalog.lastBefore(untilMs)));
+    Positions positions = catalog.mayDateFrom(Positions.range(1, through), sinceMs, untilMs);
     positions = subject.isEmpty() ? positions : positions.intersect(catalog.of(subject));
     positions = ids == null ? positions : positions.intersect(ids);
     if (state == State.COMPLETE) {

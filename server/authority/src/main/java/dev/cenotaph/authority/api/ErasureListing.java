@@ -179,7 +179,7 @@ final class ErasureListing {
         State.of(erasure),
         erasure.getPendingStoresList(),
         entry.intent().getBy(),
-        Calls.time(entry.intent().getAtMs()),
+        Calls.time(erasure.getRequestedAtMs()),
         Strings.emptyToNull(entry.intent().getTicket()),
         Calls.time(dueAtMs),
         ErasureView.atRisk(erasure, entry.intent()),

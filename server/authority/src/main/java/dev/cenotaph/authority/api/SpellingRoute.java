@@ -28,13 +28,9 @@ record SpellingRoute(Authority authority) {
         "\"store\" must be a store's name");
     checkArgument(request.storedAs != null, "\"stored_as\" must be the id as the store has it");
     String reason = Fields.reason(request.reason);
-    ErasureView erasure = find(context);
-    if (erasure.generation() == null) {
-      throw new Problem(409, "This request has not become an erasure");
-    }
     Declaration declaration =
         Declaration.newBuilder()
-            .setErasureId(Long.parseLong(erasure.id()))
+            .setErasureId(Calls.erasure(authority, context).getId())
             .setStore(request.store)
             .setStoredAs(request.storedAs)
             .setReason(reason)

@@ -12,7 +12,6 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
-import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -24,6 +23,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,21 +79,18 @@ final class StoreRoutes {
     String reason = Fields.reason(Bodies.read(context, Retirement.class).reason());
     List<String> inService = stores.names();
     if (inService.contains(store)) {
-      if (inService.size() == 1) {
-        throw new Problem(409, "This is the last store: with none, no erasure would be checked");
-      }
-      for (String other : inService) {
-        if (stores.spec(other).filter(spec -> store.equals(spec.primary())).isPresent()) {
-          throw new Problem(409, other + " is a replica of " + store + "; retire it first");
-        }
-      }
+      List<String> replicas =
+          inService.stream()
+              .filter(
+                  other -> stores.spec(other).map(StoreSpec::primary).equals(Optional.of(store)))
+              .toList();
       Requester caller = Calls.caller(context);
       Calls.await(
           audit.record(
               Action.of("retirement_requested", caller.name())
                   .store(store)
                   .with("reason", reason)));
-      Calls.await(authority.retire(store, caller));
+      Calls.await(authority.retire(store, replicas, caller));
     }
     Bodies.write(context, stores.find(store));
   }

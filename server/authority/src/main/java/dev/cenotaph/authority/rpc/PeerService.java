@@ -7,6 +7,8 @@ import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.rpc.v1.SightingsRequest;
 import dev.cenotaph.authority.rpc.v1.Vouched;
+import dev.cenotaph.authority.rpc.v1.TimeReply;
+import dev.cenotaph.authority.rpc.v1.TimeRequest;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -24,6 +26,13 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
   public void cleared(ClearedRequest request, StreamObserver<ClearedReply> reply) {
     Callers.require(Role.NODE);
     reply.onNext(ClearedReply.newBuilder().setCleared(node.witnesses().cleared()).build());
+    reply.onCompleted();
+  }
+
+  @Override
+  public void time(TimeRequest request, StreamObserver<TimeReply> reply) {
+    Callers.require(Role.NODE);
+    reply.onNext(TimeReply.newBuilder().setEpochMs(System.currentTimeMillis()).build());
     reply.onCompleted();
   }
 

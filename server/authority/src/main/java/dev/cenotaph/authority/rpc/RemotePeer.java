@@ -7,6 +7,8 @@ import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.rpc.v1.SightingsRequest;
 import dev.cenotaph.authority.rpc.v1.Vouched;
+import dev.cenotaph.authority.rpc.v1.TimeReply;
+import dev.cenotaph.authority.rpc.v1.TimeRequest;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -51,6 +53,14 @@ public final class RemotePeer implements Peer, AutoCloseable {
     return UnaryCalls.call(
             channel, PeerGrpc.getClearedMethod(), ClearedRequest.getDefaultInstance(), DEADLINE)
         .thenApply(ClearedReply::getCleared);
+  }
+
+  @Override
+  public CompletableFuture<Long> epochMillis() {
+    channel.resetConnectBackoff();
+    return UnaryCalls.call(
+            channel, PeerGrpc.getTimeMethod(), TimeRequest.getDefaultInstance(), DEADLINE)
+        .thenApply(TimeReply::getEpochMs);
   }
 
   /** Fails soon if the node is down, since a person waits for the answer. */

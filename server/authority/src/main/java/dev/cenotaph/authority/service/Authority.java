@@ -84,11 +84,14 @@ public interface Authority {
    */
   CompletableFuture<Void> register(String store, int shards, String by);
 
-  /** Stops waiting for a store, for good. A conflict if it was never registered. */
-  CompletableFuture<Void> retire(String store, Requester caller);
+  /**
+   * Stops waiting for a store, for good. A conflict if it was never registered, is the last in
+   * service, or has a replica in service.
+   */
+  CompletableFuture<Void> retire(String store, List<String> replicas, Requester caller);
 
   default CompletableFuture<Void> retire(String store, String by) {
-    return retire(store, Requester.named(by));
+    return retire(store, List.of(), Requester.named(by));
   }
 
   /** The calls for purges, rechecks, lapses, and all else that follows a confirmation. */

@@ -49,7 +49,7 @@ public final class AuthorityNode {
             calls,
             new CompletionWaits(loops.reads, replica, access),
             new Custodian(loops.reads, access, calls),
-            new Controls(loops.changes, replica, access, calls));
+            new Controls(loops.changes, replica, access, calls, new Clocks(loops.changes, peers)));
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has woken these two.

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.protocol.v1.TokenList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.state.CopyId;
@@ -13,6 +12,7 @@ import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.TokenList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

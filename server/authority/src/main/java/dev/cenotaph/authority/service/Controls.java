@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import com.google.common.base.Strings;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -35,14 +36,16 @@ public final class Controls {
   private final Replica replica;
   private final Access access;
   private final CallSender calls;
+  private final Clocks clocks;
   private final AtomicBoolean choresPlanned = new AtomicBoolean();
   private volatile @Nullable EventCopier audit;
 
-  Controls(Loop loop, Replica replica, Access access, CallSender calls) {
+  Controls(Loop loop, Replica replica, Access access, CallSender calls, Clocks clocks) {
     this.loop = loop;
     this.replica = replica;
     this.access = access;
     this.calls = calls;
+    this.clocks = clocks;
     replica.state().watch(this::planChores);
   }
 
@@ -64,7 +67,10 @@ public final class Controls {
   /** Like {@link Authority#register}, for a store that the nodes' configuration lacks. */
   public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, Requester caller) {
     Change.Builder change = Bootstrap.registration(store);
-    change.getRegisterBuilder().setNewcomer(newcomer);
+    change
+        .getRegisterBuilder()
+        .setNewcomer(newcomer)
+        .setPrimary(Strings.nullToEmpty(store.primary()));
     return calls.send(change, caller).thenAccept(outcome -> {});
   }
 
@@ -92,7 +98,9 @@ public final class Controls {
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {
-    return commit(Control.newBuilder().setDelivered(more), "");
+    return access
+        .commit(of(Control.newBuilder().setDelivered(more)).build())
+        .thenAccept(outcome -> {});
   }
 
   /** Reads all that was acknowledged before the call. The reader must be quick. */
@@ -130,11 +138,10 @@ public final class Controls {
     CompletableFuture<?> work = CompletableFuture.completedFuture(null);
     if (leads()) {
       long expiryMs = peek(Controls::expiryMs).orElse(0L);
-      if (expiryMs != 0 && expiryMs <= loop.epochMillis()) {
-        work = commit(Control.newBuilder().setExpire(true), "expiry");
-      } else if (peek(this::unaudited).orElse(false)) {
-        work = onceAudited(true);
-      }
+      work =
+          CompletableFuture.allOf(
+              expiryMs == 0 ? work : expire(expiryMs),
+              peek(this::unaudited).orElse(false) ? onceAudited(true) : work);
     }
     work.whenComplete(
         (done, failure) -> {
@@ -143,13 +150,21 @@ public final class Controls {
         });
   }
 
+  /** The end of a hold may start an erasure, so the leader's clock alone does not decide it. */
+  private CompletableFuture<?> expire(long dueMs) {
+    Change.Builder change = of(Control.newBuilder().setExpire(true)).setBy("expiry");
+    return clocks
+        .reached(dueMs)
+        .thenCompose(
+            agreed ->
+                agreed
+                    .map(atMs -> access.commit(change.setAgreedAtMs(atMs).build()))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null)));
+  }
+
   private boolean unaudited(View view) {
     return audit != null
         && view.controls().saved().getAudited() < view.controls().saved().getEvents();
-  }
-
-  private CompletableFuture<Void> commit(Control.Builder control, String by) {
-    return access.commit(of(control).setBy(by).build()).thenAccept(outcome -> {});
   }
 
   private static long expiryMs(View view) {

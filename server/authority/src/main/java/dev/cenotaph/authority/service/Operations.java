@@ -173,8 +173,10 @@ final class Operations implements Authority {
   }
 
   @Override
-  public CompletableFuture<Void> retire(String store, Requester caller) {
-    return calls.send(Change.newBuilder().setRetire(store), caller).thenAccept(outcome -> {});
+  public CompletableFuture<Void> retire(String store, List<String> replicas, Requester caller) {
+    return calls
+        .send(Change.newBuilder().setRetire(store).addAllReplicas(replicas), caller)
+        .thenAccept(outcome -> {});
   }
 
   @Override

@@ -12,4 +12,7 @@ public interface Peer {
 
   /** Whether the node knows that the authority's disks are not old. Fails within a few seconds. */
   CompletableFuture<Boolean> cleared();
+
+  /** What the node's clock says. Fails within a few seconds. */
+  CompletableFuture<Long> epochMillis();
 }

@@ -3,7 +3,9 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
@@ -63,19 +65,27 @@ public final class Catalog {
     return controls.records().find(Index.ERASURES_BY_TICKET, ticket, Math.min(through, end), limit);
   }
 
-  /** The last position from before a time, as nearly as the authority's clocks agree. */
-  public long lastBefore(long epochMs) {
-    long low = 0;
-    long high = end;
-    while (low < high) {
-      long middle = (low + high + 1) / 2;
-      if (completion.records().intent(middle).getAtMs() < epochMs) {
-        low = middle;
-      } else {
-        high = middle - 1;
+  /** Some positions, less most of those whose entries were not made in a span of time. */
+  public Positions mayDateFrom(Positions positions, long sinceMs, long untilMs) {
+    return sinceMs == Long.MIN_VALUE && untilMs == Long.MAX_VALUE
+        ? positions
+        : completion.records().times().narrow(positions, end, sinceMs, untilMs);
+  }
+
+  /** Those of some positions that may have been open at a time. The rest were complete before. */
+  public Positions mayHaveBeenOpen(Positions positions, long epochMs) {
+    Positions open = positions.intersect(unsettled());
+    for (StoreCopies store : completion.registry().copies()) {
+      Stamp retired = store.store().getRetired();
+      for (Member copy : store.all()) {
+        open = open.plus(completion.records().verifiedSince(copy.number(), positions, epochMs));
+        Stamp ended = copy.writtenOff() ? copy.copy().getWrittenOff().getStamp() : retired;
+        if (ended.getIntent().getAtMs() >= epochMs) {
+          return positions;
+        }
       }
     }
-    return low;
+    return open;
   }
 
   /** The erasures among some positions, oldest first. */
@@ -139,6 +149,16 @@ public final class Catalog {
         .toList();
   }
 
+  /** A request that was held is older than its tombstone. */
+  private long requestedAtMs(Entry entry) {
+    return controls
+        .holds()
+        .request(entry.intent.getRequest())
+        .filter(request -> request.getErasureId() == entry.id)
+        .map(HeldRequest::getAtMs)
+        .orElse(entry.intent.getAtMs());
+  }
+
   private Erasure.Builder summary(Entry entry, List<Duty> duties) {
     Positions history = of(entry.subject);
     Erasure.Builder erasure =
@@ -147,7 +167,7 @@ public final class Catalog {
             .setSubject(entry.subject)
             .setGeneration(entry.generation)
             .setRequestedBy(entry.intent.getBy())
-            .setRequestedAtMs(entry.intent.getAtMs())
+            .setRequestedAtMs(requestedAtMs(entry))
             .addAllPendingStores(duties.stream().filter(Duty::pending).map(Duty::name).toList())
             .addAllPendingNodes(pendingNodes(duties))
             .addAllWrittenOffDisks(

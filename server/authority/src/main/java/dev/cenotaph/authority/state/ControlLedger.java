@@ -248,6 +248,10 @@ final class ControlLedger {
         .setCompleted(union(old.getCompleted(), more.getCompleted()))
         .setEvents(union(old.getEvents(), more.getEvents()))
         .setLapses(union(old.getLapses(), more.getLapses()))
+        .setReversals(union(old.getReversals(), more.getReversals()))
+        .setReversal(
+            (more.getReversal().getNumber() > old.getReversal().getNumber() ? more : old)
+                .getReversal())
         .build();
   }
 

@@ -132,7 +132,8 @@ public final class FenceState {
     checkFormat("command", command.getFormat());
     List<Outcome.Builder> outcomes = new ArrayList<>();
     for (Change change : command.getChangesList()) {
-      Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(command.getAtMs()).build();
+      long atMs = change.getAgreedAtMs() == 0 ? command.getAtMs() : change.getAgreedAtMs();
+      Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(atMs).build();
       outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent)));
       shards.follow(registry, epoch);
     }
@@ -160,9 +161,17 @@ public final class FenceState {
                   ReceiptReply.newBuilder()
                       .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
       case CHANGE_SHARD -> Outcome.newBuilder().setShard(changeShard(change.getChangeShard()));
-      case REGISTER -> register(change.getRegister(), intent);
+      case REGISTER ->
+          new RegistryRules(registry)
+              .againstRegistering(change.getRegister())
+              .map(FenceState::conflict)
+              .orElseGet(() -> register(change.getRegister(), intent));
       case ADD_COPIES -> addCopies(change.getAddCopies(), intent);
-      case RETIRE -> retire(change.getRetire(), intent);
+      case RETIRE ->
+          new RegistryRules(registry)
+              .againstRetiring(change)
+              .map(FenceState::conflict)
+              .orElseGet(() -> retire(change.getRetire(), intent));
       case PURGE -> purge(change.getPurge(), change.getCountsPurge());
       case RECHECK -> recheck(change.getRecheck());
       case RECOVERED -> {
@@ -282,6 +291,7 @@ public final class FenceState {
               Registration.newBuilder()
                   .setStore(request.getStore())
                   .setShards(request.getShards())
+                  .setPrimary(request.getPrimary())
                   .setFirstNode(first)
                   .addAllCopies(StoreCopies.numbered(places, first))
                   .setRegistered(stamp(intent))

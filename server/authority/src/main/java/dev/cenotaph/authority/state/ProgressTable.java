@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,7 +17,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,8 @@ final class ProgressTable {
 
   /** By node. A list reads neighbours, newest first, and one seek then serves them all. */
   private final Map<Integer, Span> lastVerifications = new ConcurrentHashMap<>();
+
+  private final IntentTimes times = new IntentTimes(this::intents);
 
   ProgressTable(Table table) {
     this.table = table;
@@ -86,6 +91,23 @@ final class ProgressTable {
     table.put(key(VERIFICATION, node, last), verification.toByteArray());
   }
 
+  /** Those of some positions that the node first confirmed at or after a time. */
+  Positions verifiedSince(int node, Positions among, long epochMs) {
+    AtomicReference<Positions> found = new AtomicReference<>(Positions.NONE);
+    scan(
+        VERIFICATION,
+        node,
+        among.lowest(1).last(),
+        (last, value) -> {
+          Verification range = Io.call(() -> Verification.parseFrom(value));
+          if (range.getAtMs() >= epochMs) {
+            found.updateAndGet(Positions.range(range.getFirst(), last)::plus);
+          }
+          return last < among.last();
+        });
+    return among.intersect(Objects.requireNonNull(found.get()));
+  }
+
   /** Only for a position that the node has confirmed. */
   Verification verification(int node, long position) {
     Span span = lastVerifications.get(node);
@@ -120,6 +142,10 @@ final class ProgressTable {
 
   SweepTotals totals(int node, long position) {
     return get(REPORT, node, position, SweepTotals.parser());
+  }
+
+  IntentTimes times() {
+    return times;
   }
 
   InspectionRecords inspections() {

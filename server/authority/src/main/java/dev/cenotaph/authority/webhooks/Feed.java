@@ -11,7 +11,8 @@ enum Feed {
   EVENTS(Deliveries::getEvents, Deliveries.Builder::setEvents),
   LAPSES(Deliveries::getLapses, Deliveries.Builder::setLapses),
   ACKNOWLEDGED(Deliveries::getAcknowledged, Deliveries.Builder::setAcknowledged),
-  COMPLETED(Deliveries::getCompleted, Deliveries.Builder::setCompleted);
+  COMPLETED(Deliveries::getCompleted, Deliveries.Builder::setCompleted),
+  REVERSALS(Deliveries::getReversals, Deliveries.Builder::setReversals);
 
   @SuppressWarnings("ImmutableEnumChecker") // A method reference has no state.
   private final Function<Deliveries, PositionSet> getter;
@@ -29,6 +30,15 @@ enum Feed {
   /** The numbers that need no further delivery to the endpoint. */
   Positions done(Deliveries deliveries) {
     return Positions.from(getter.apply(deliveries));
+  }
+
+  /** Only what is new, since the whole can outgrow a command. */
+  static Deliveries beyond(Deliveries saved, Deliveries now) {
+    Deliveries.Builder more = now.toBuilder();
+    for (Feed feed : values()) {
+      feed.setter.accept(more, feed.done(now).minus(feed.done(saved)).toMessage());
+    }
+    return more.build();
   }
 
   void add(Deliveries.Builder deliveries, Positions more) {

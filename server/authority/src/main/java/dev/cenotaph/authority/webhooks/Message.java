@@ -16,11 +16,12 @@ record Message(Key key, String type, long atMs, Map<String, ?> data) {
   private record Body(String type, String timestamp, Map<String, ?> data) {}
 
   /**
-   * The message's id, which is the same at every attempt and from every node. The subject is part
-   * of it because a recovery that has lost entries reuses their numbers.
+   * The message's id, which is the same at every attempt and from every node. The subject or time
+   * is part of it because a recovery that has lost entries reuses their numbers.
    */
   String id(String clusterId) {
-    String identity = String.join(" ", clusterId, type, "" + key.number, "" + data.get("subject"));
+    Object about = key.feed == Feed.REVERSALS ? atMs : data.get("subject");
+    String identity = String.join(" ", clusterId, type, "" + key.number, "" + about);
     return "msg_" + Hashing.sha256().hashString(identity, UTF_8).toString().substring(0, 32);
   }
 

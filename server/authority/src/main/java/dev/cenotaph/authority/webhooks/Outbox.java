@@ -29,6 +29,8 @@ final class Outbox {
   /** Open erasures looked at in one round. The rounds take turns over a longer backlog. */
   private static final int OPEN_PER_ROUND = 2048;
 
+  private static final int EARLIER_PER_ROUND = 16_384;
+
   private static final Map<String, String> EVENT_TYPES =
       Map.of(
           "erasure_held", "erasure.held",
@@ -59,10 +61,11 @@ final class Outbox {
     done = view.controls().deliveries(endpoint.name());
     passed = done.toBuilder();
     if (done.getEndpoint().isEmpty()) {
-      Positions earlier = Positions.range(1, catalog.lastBefore(endpoint.sinceMs()));
-      Feed.ACKNOWLEDGED.add(passed, earlier);
-      Feed.COMPLETED.add(passed, earlier);
-      passed.setEndpoint(endpoint.name());
+      passed
+          .setEndpoint(endpoint.name())
+          .setFirstFences(view.position())
+          .setFirstEvents(view.controls().saved().getEvents())
+          .setFirstLapses(view.lapseCount());
     }
   }
 
@@ -75,7 +78,7 @@ final class Outbox {
   }
 
   /** The next round, which leaves out the messages that are resting after a failure. */
-  Round next(Set<Message.Key> resting, long turn) {
+  Round next(Set<Message.Key> resting, long turn, Reversals reversals) {
     Function<Feed, Positions> due =
         feed ->
             owed(feed)
@@ -93,15 +96,46 @@ final class Outbox {
         lapses,
         lapses.stream()
             .mapToObj(number -> view.lapses(number - 1, 1).get(0))
-            .filter(lapse -> lapse.getFoundAtMs() >= endpoint.sinceMs())
+            .filter(
+                lapse -> isNews(lapse.getNumber(), passed.getFirstLapses(), lapse.getFoundAtMs()))
             .map(this::of));
     // An erasure's completion is sent only after the endpoint has accepted the message about its
     // acknowledgement.
     Positions told = due.apply(Feed.COMPLETED).intersect(Feed.ACKNOWLEDGED.done(done));
-    Positions fences = due.apply(Feed.ACKNOWLEDGED).lowest(MESSAGES_PER_FEED);
+    Positions unsorted = passOverEarlier();
+    Positions fences = due.apply(Feed.ACKNOWLEDGED).minus(unsorted).lowest(MESSAGES_PER_FEED);
     offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(Outbox::acknowledged));
     long nextTurn = offerCompleted(told, turn);
+    if (owed(Feed.REVERSALS).isEmpty()) {
+      reversals.next(catalog, done).ifPresent(passed::setReversal);
+    } else if (!due.apply(Feed.REVERSALS).isEmpty()) {
+      messages.add(Reversals.message(done.getReversal()));
+    }
     return new Round(List.copyOf(messages), passed.build(), nextTurn);
+  }
+
+  /**
+   * Passes over some more of the erasures that predate the endpoint, but for the completions that
+   * do not. Gives those that have yet to be looked at.
+   */
+  private Positions passOverEarlier() {
+    Positions left = owed(Feed.ACKNOWLEDGED).intersect(Positions.range(1, passed.getFirstFences()));
+    Positions next = left.lowest(EARLIER_PER_ROUND);
+    Positions earlier =
+        next.minus(
+            Positions.of(
+                catalog
+                    .entries(catalog.mayDateFrom(next, endpoint.sinceMs(), Long.MAX_VALUE))
+                    .stream()
+                    .filter(entry -> entry.intent().getAtMs() >= endpoint.sinceMs())
+                    .mapToLong(Entry::id)
+                    .toArray()));
+    if (!earlier.isEmpty()) {
+      Feed.ACKNOWLEDGED.add(passed, earlier);
+      Feed.COMPLETED.add(
+          passed, earlier.minus(catalog.mayHaveBeenOpen(earlier, endpoint.sinceMs())));
+    }
+    return left.minus(next);
   }
 
   private long offerCompleted(Positions told, long turn) {
@@ -111,8 +145,23 @@ final class Outbox {
     long[] complete =
         catalog.entries(open).stream().filter(catalog::isComplete).mapToLong(Entry::id).toArray();
     Positions ready = told.minus(unsettled).plus(Positions.of(complete)).lowest(MESSAGES_PER_FEED);
-    offer(Feed.COMPLETED, ready, catalog.entries(ready).stream().map(this::completed));
+    offer(
+        Feed.COMPLETED,
+        ready,
+        catalog.entries(ready).stream().map(this::completed).filter(this::isNews));
     return open.equals(waiting) ? 0 : open.last();
+  }
+
+  private boolean isNews(Message completion) {
+    return isNews(completion.key().number(), passed.getFirstFences(), completion.atMs());
+  }
+
+  private boolean isNews(Event event) {
+    return isNews(event.getNumber(), passed.getFirstEvents(), event.getAtMs());
+  }
+
+  private boolean isNews(long number, long countAtFirst, long atMs) {
+    return number > countAtFirst || atMs >= endpoint.sinceMs();
   }
 
   private void offer(Feed feed, Positions lookedAt, Stream<Message> found) {
@@ -127,6 +176,7 @@ final class Outbox {
         switch (feed) {
           case EVENTS -> view.controls().saved().getEvents();
           case LAPSES -> view.lapseCount();
+          case REVERSALS -> done.getReversal().getNumber();
           case ACKNOWLEDGED, COMPLETED -> view.position();
         };
     return Positions.range(1, last).minus(feed.done(passed.build()));
@@ -137,7 +187,7 @@ final class Outbox {
       return completedByTime(event);
     }
     String type = EVENT_TYPES.get(event.getType());
-    if (type == null || event.getAtMs() < endpoint.sinceMs()) {
+    if (type == null || !isNews(event)) {
       return Stream.empty();
     }
     Map<String, Object> data = new HashMap<>(event.getDetailsMap());
@@ -158,7 +208,7 @@ final class Outbox {
   private Stream<Message> completedByTime(Event event) {
     long id = Long.parseLong(event.getDetailsOrThrow("erasure_id"));
     Entry entry = catalog.entries(Positions.of(id)).get(0);
-    if (event.getAtMs() < endpoint.sinceMs()
+    if (!isNews(event)
         || !catalog.isComplete(entry)
         || catalog.isRetained(id)
         || !Feed.COMPLETED.done(passed.build()).contains(id)) {

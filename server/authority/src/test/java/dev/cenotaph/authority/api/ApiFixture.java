@@ -52,6 +52,7 @@ final class ApiFixture implements AutoCloseable {
   final AuthorityNode authority;
   final AuditLog audit;
   final int port;
+  final NodeConfig config;
 
   private final List<AutoCloseable> parts = new ArrayList<>();
   private final HttpClient http =
@@ -75,6 +76,7 @@ final class ApiFixture implements AutoCloseable {
       nodes.add(spec(store + "-0", store, server.getPort()));
     }
     Node node = node(nodes);
+    config = node.config();
     fences = own(new FenceMachine(folder.resolve("state"), "test"));
     AuditMachine refusals = own(new AuditMachine(folder.resolve("audit")));
     fenceGroup = new LocalGroup(fences);
@@ -129,6 +131,10 @@ final class ApiFixture implements AutoCloseable {
 
   /** Starts a store's node and has it confirm the fence log up to a position. */
   void confirm(String store, long position) {
+    confirm(store, position, 1_000);
+  }
+
+  void confirm(String store, long position, long atMs) {
     String node = store + "-0";
     StartRequest start =
         StartRequest.newBuilder().setClusterId("test").setNode(node).setBootId(1).build();
@@ -138,7 +144,7 @@ final class ApiFixture implements AutoCloseable {
             .setFrom(Incarnation.newBuilder().setNode(node).setNumber(number))
             .setSequence(position)
             .setVerified(Positions.range(1, position).toMessage())
-            .setVerifiedAtMs(1_000)
+            .setVerifiedAtMs(atMs)
             .addReports(SweepReport.newBuilder().setPosition(position).setRowsRemoved(5))
             .build();
     authority.participants().confirm(receipt).join();

@@ -59,6 +59,21 @@ class CertificateTest extends ApiTest {
   }
 
   @Test
+  void aRequestThatWasHeldKeepsItsOwnTimeAndItsIdLeadsToTheCertificate() throws Exception {
+    api.post("/v1/holds", "{'subject': 'ann', 'reason': 'Case 1'}");
+    String asked =
+        api.post("/v1/erasures", "{'subject': 'ann'}").json().at("/request/requested_at").asText();
+    assertThat(api.get("/v1/erasures/h1/certificate").status()).isEqualTo(409);
+    Thread.sleep(2);
+    api.post("/v1/holds/1/lift", "");
+    confirmAll(1);
+
+    assertThat(certificate("/v1/erasures/h1/certificate").get("requested_at").asText())
+        .isEqualTo(asked);
+    assertThat(column(api.items("/v1/erasures?subject=ann"), "requested_at")).containsOnly(asked);
+  }
+
+  @Test
   void aRetiredStoreIsNamedAndNeverShownAsConfirming() throws Exception {
     api.post("/v1/erasures", "{'subject': 'before'}");
     api.authority.operations().retire("documents", "olga").join();

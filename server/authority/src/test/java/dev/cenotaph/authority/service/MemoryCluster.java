@@ -46,6 +46,10 @@ final class MemoryCluster implements AutoCloseable {
   final class Member implements Group, Peer {
     AuthorityNode node;
     boolean caughtUp = true;
+
+    /** How far its clock is behind the leader's. */
+    long behindMs;
+
     private final FenceMachine machine;
     private CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
     private int applied;
@@ -113,6 +117,11 @@ final class MemoryCluster implements AutoCloseable {
     @Override
     public CompletableFuture<Boolean> cleared() {
       return CompletableFuture.completedFuture(node.witnesses().cleared());
+    }
+
+    @Override
+    public CompletableFuture<Long> epochMillis() {
+      return CompletableFuture.completedFuture(loop.epochMillis() - behindMs);
     }
 
     @Override

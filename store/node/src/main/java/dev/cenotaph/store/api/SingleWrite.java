@@ -1,6 +1,5 @@
 package dev.cenotaph.store.api;
 
-import java.util.function.BooleanSupplier;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -9,12 +8,15 @@ import dev.cenotaph.store.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A write that travels alone. */
-record SingleWrite(Requests requests, BooleanSupplier tokenStands, CompletableFuture<Optional<Rejection>> outcome)
+record SingleWrite(
+    Requests requests, BooleanSupplier tokenStands, CompletableFuture<Optional<Rejection>> outcome)
     implements Outcomes {
   /** Completes with nothing once the write is durable, or with why it was rejected. */
-  static CompletableFuture<Optional<Rejection>> submit(Requests requests, BooleanSupplier tokenStands, Write write) {
+  static CompletableFuture<Optional<Rejection>> submit(
+      Requests requests, BooleanSupplier tokenStands, Write write) {
     SingleWrite single = new SingleWrite(requests, tokenStands, new CompletableFuture<>());
     new StreamWriters(requests.router()).write(List.of(write), true, single);
     return single.outcome;

@@ -83,9 +83,9 @@ final class StoreRoutes {
             reads.page(Exchange.of(call).memory(), query.apply(call)),
             page -> BoundedReads.length(page.rows()),
             page -> {
-Routes.recheck(call);
-rows.write(call, page);
-});
+              Routes.recheck(call);
+              rows.write(call, page);
+            });
   }
 
   private void get(Context call) {
@@ -117,9 +117,9 @@ rows.write(call, page);
         call,
         reads.atGate(Exchange.of(call).memory(), () -> requests.count(subject)),
         count -> {
-Routes.recheck(call);
-Bodies.write(call, Map.of("rows", count));
-});
+          Routes.recheck(call);
+          Bodies.write(call, Map.of("rows", count));
+        });
   }
 
   private void take(Context call) throws IOException {

@@ -1,13 +1,12 @@
 package dev.cenotaph.store.api;
 
-import dev.cenotaph.protocol.rpc.Callers;
-import java.util.function.BooleanSupplier;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
+import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.Sender;
@@ -20,6 +19,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,11 @@
 package dev.cenotaph.store.api;
 
-import dev.cenotaph.protocol.rpc.Callers;
-import java.util.function.BooleanSupplier;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import dev.cenotaph.protocol.rpc.CallCosts;
+import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
@@ -24,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

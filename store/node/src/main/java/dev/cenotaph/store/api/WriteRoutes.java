@@ -1,12 +1,12 @@
 package dev.cenotaph.store.api;
 
-import dev.cenotaph.http.Routes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.capacity.Capacity;

@@ -156,6 +156,15 @@ public final class AuthorityProcess implements Endpoint {
             PEER_DEADLINE,
             to -> CompletableFuture.completedFuture(to.node.witnesses().cleared()));
       }
+
+      @Override
+      public CompletableFuture<Long> epochMillis() {
+        return network.call(
+            inbox,
+            other.address(),
+            PEER_DEADLINE,
+            to -> CompletableFuture.completedFuture(to.inbox.epochMillis()));
+      }
     };
   }
 

@@ -22,7 +22,7 @@ record ProofChapter(Narrator narrator, HttpApi api) {
     narrator.chapter("The certificate of " + customer.name() + ", checked with the public key");
     ProofCalls calls = new ProofCalls(api);
     KeyRing keys = KeyRing.fromPem(calls.publicKey());
-    byte[] document = calls.certificate(api.erasuresOf(customer.id()).get(0));
+    byte[] document = calls.certificate(api.erasuresOf(customer.id()).get(0).toString());
     JsonNode certificate = keys.verify(document, DocumentType.CERTIFICATE);
     CertificateWords words = new CertificateWords(certificate);
     narrator.say("%s", words.summary());

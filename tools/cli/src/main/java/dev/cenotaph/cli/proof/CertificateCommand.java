@@ -25,8 +25,11 @@ public final class CertificateCommand extends DocumentCommand {
   @Parameters(paramLabel = "SUBJECT", arity = "0..1", description = "A subject's id.")
   @Nullable String subject;
 
-  @Option(names = "--erasure", paramLabel = "ID", description = "An erasure's id.")
-  @Nullable Long erasureId;
+  @Option(
+      names = "--erasure",
+      paramLabel = "ID",
+      description = "An erasure's id, or that of the held request that started it.")
+  @Nullable String erasureId;
 
   @Option(names = "--html", description = "A printable page instead of JSON.")
   boolean html;
@@ -34,15 +37,16 @@ public final class CertificateCommand extends DocumentCommand {
   @Override
   protected void run() throws IOException {
     HttpApi api = httpApi();
-    long id = erasure(api);
+    String id = erasure(api);
     ProofCalls calls = new ProofCalls(api);
     byte[] document = html ? calls.certificatePage(id) : calls.certificate(id);
     deliver("the certificate of erasure " + id, out -> out.write(document));
   }
 
-  private long erasure(HttpApi api) throws IOException {
+  private String erasure(HttpApi api) throws IOException {
     if (erasureId != null) {
       checkArgument(subject == null, "Give a subject or --erasure, not both");
+      checkArgument(erasureId.matches("h?[0-9]{1,18}"), "An erasure's id is like 17, or h3");
       return erasureId;
     }
     checkArgument(subject != null, "Give a subject, or --erasure ID");
@@ -50,6 +54,6 @@ public final class CertificateCommand extends DocumentCommand {
     if (erasures.isEmpty()) {
       throw new Failure(Failure.Kind.REFUSED, subject + " has never been erased");
     }
-    return erasures.get(erasures.size() - 1);
+    return erasures.get(erasures.size() - 1).toString();
   }
 }

@@ -13,11 +13,11 @@ import java.util.stream.Collectors;
 
 /** The calls for certificates, keys and the audit trail. Each fails with a {@link Failure}. */
 public record ProofCalls(HttpApi api) {
-  public byte[] certificate(long erasureId) throws IOException {
+  public byte[] certificate(String erasureId) throws IOException {
     return fetch("/v1/erasures/" + erasureId + "/certificate");
   }
 
-  public byte[] certificatePage(long erasureId) throws IOException {
+  public byte[] certificatePage(String erasureId) throws IOException {
     return fetch("/v1/erasures/" + erasureId + "/certificate?format=html");
   }
 

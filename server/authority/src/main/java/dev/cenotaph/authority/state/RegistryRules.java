@@ -1,0 +1,40 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.Registration;
+import java.util.List;
+import java.util.Optional;
+
+/** Keeps a store in service, and a primary for each replica, in whatever order calls arrive. */
+record RegistryRules(Registry registry) {
+  /** A retirement that formats 1 and 2 logged has no call, and was never refused. */
+  Optional<String> againstRetiring(Change change) {
+    String store = change.getRetire();
+    List<Registration> inService = registry.active().toList();
+    if (!change.hasCall() || !inService(store)) {
+      return Optional.empty();
+    }
+    if (inService.size() == 1) {
+      return Optional.of("This is the last store: with none, no erasure would be checked");
+    }
+    return inService.stream()
+        .filter(
+            other ->
+                other.getPrimary().equals(store)
+                    || change.getReplicasList().contains(other.getStore()))
+        .findFirst()
+        .map(replica -> replica.getStore() + " is a replica of " + store + "; retire it first");
+  }
+
+  Optional<String> againstRegistering(Register request) {
+    String primary = request.getPrimary();
+    return primary.isEmpty() || inService(primary)
+        ? Optional.empty()
+        : Optional.of("A replica needs a primary in service, and " + primary + " is not");
+  }
+
+  private boolean inService(String store) {
+    return registry.active().anyMatch(known -> known.getStore().equals(store));
+  }
+}

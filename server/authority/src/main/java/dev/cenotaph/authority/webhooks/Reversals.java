@@ -1,0 +1,67 @@
+package dev.cenotaph.authority.webhooks;
+
+import dev.cenotaph.authority.state.Catalog;
+import dev.cenotaph.authority.state.Catalog.Entry;
+import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.authority.state.v1.Reversal;
+import dev.cenotaph.core.Positions;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Finds the erasures that are no longer as an endpoint was told. A lapse, a withdrawn confirmation
+ * or a new store can turn any number partial at once, so one message names many. It is saved before
+ * it is sent, and the next waits for it, so that they arrive in order and unchanged.
+ */
+final class Reversals {
+  private static final int ERASURES_PER_MESSAGE = 1000;
+
+  /** Where the next search goes on. Searches take turns over a longer backlog. */
+  private volatile long after;
+
+  static Message message(Reversal reversal) {
+    return new Message(
+        new Message.Key(Feed.REVERSALS, reversal.getNumber()),
+        reversal.getToPartial() ? "erasures.partial_again" : "erasures.complete_again",
+        reversal.getAtMs(),
+        Map.of(
+            "sequence",
+            reversal.getNumber(),
+            "erasure_ids",
+            Positions.from(reversal.getErasures()).stream().mapToObj(Long::toString).toList()));
+  }
+
+  /** The reversal that follows the last, which the endpoint has accepted. */
+  Optional<Reversal> next(Catalog catalog, Deliveries done) {
+    Positions partial = Positions.from(done.getReversal().getPartial());
+    Positions unsettled = catalog.unsettled();
+    Positions settled = partial.minus(unsettled).lowest(ERASURES_PER_MESSAGE);
+    Positions left =
+        Feed.COMPLETED.done(done).intersect(unsettled).minus(Positions.range(1, after));
+    Positions open = left.lowest(ERASURES_PER_MESSAGE);
+    Positions turned = ids(catalog, open.minus(partial), entry -> !catalog.isComplete(entry));
+    Positions back =
+        settled
+            .plus(ids(catalog, open.intersect(partial), catalog::isComplete))
+            .lowest(ERASURES_PER_MESSAGE);
+    after = open.equals(left) ? 0 : open.last();
+    if (turned.isEmpty() && back.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean toPartial = !turned.isEmpty();
+    return Optional.of(
+        Reversal.newBuilder()
+            .setNumber(done.getReversal().getNumber() + 1)
+            .setAtMs(System.currentTimeMillis())
+            .setToPartial(toPartial)
+            .setErasures((toPartial ? turned : back).toMessage())
+            .setPartial((toPartial ? partial.plus(turned) : partial.minus(back)).toMessage())
+            .build());
+  }
+
+  private static Positions ids(Catalog catalog, Positions among, Predicate<Entry> wanted) {
+    return Positions.of(
+        catalog.entries(among).stream().filter(wanted).mapToLong(Entry::id).toArray());
+  }
+}

@@ -1,0 +1,124 @@
+package dev.cenotaph.authority.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.webhooks.Webhooks;
+import dev.cenotaph.http.Node;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Webhook;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What an endpoint on loopback is told, as a type and a subject or id. */
+class WebhookDeliveryTest extends ApiTest {
+  private final List<String> accepted = new CopyOnWriteArrayList<>();
+  private final List<String> rejected = new CopyOnWriteArrayList<>();
+  private volatile Predicate<String> accepts = message -> true;
+  private HttpServer receiver;
+  private Webhooks webhooks;
+
+  @AfterEach
+  void stopDelivering() {
+    webhooks.close();
+    receiver.stop(0);
+  }
+
+  @Test
+  void messagesThatKeepFailingHoldUpNoOther() throws Exception {
+    accepts = message -> !message.contains("stubborn");
+    deliverSince(0);
+    List<String> subjects = IntStream.range(0, 64).mapToObj(i -> "'stubborn" + i + "'").toList();
+    api.post("/v1/erasures/batch", "{'subjects': " + subjects + "}");
+    await().atMost(Duration.ofSeconds(50)).until(() -> rejected.size() >= 64);
+
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+
+    awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
+  void anEndpointHearsOfEveryCompletionAfterItWasAddedAndOfNoEarlierOne() throws Exception {
+    api.post("/v1/erasures/batch", "{'subjects': ['done', 'meanwhile', 'open']}");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    long added = System.currentTimeMillis() + 1;
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 2, added));
+    deliverSince(added);
+    awaitAccepted("erasure.completed meanwhile");
+
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 3, added));
+
+    awaitAccepted("erasure.completed open");
+    assertThat(accepted).containsOnly("erasure.completed meanwhile", "erasure.completed open");
+  }
+
+  @Test
+  void aClockThatIsBehindTheEndpointsStartDropsNothingNew() throws Exception {
+    deliverSince(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+    Controls controls = api.authority.operations().controls();
+    await()
+        .atMost(Duration.ofSeconds(50))
+        .until(
+            () -> controls.read(view -> view.controls().saved()).join().getDeliveriesCount() > 0);
+
+    api.post("/v1/holds", "{'subject': 'ann', 'reason': 'Case 1'}");
+    api.post("/v1/erasures/batch", "{'subjects': ['ann', 'bob']}");
+
+    awaitAccepted("erasure.held ann");
+    awaitAccepted("erasure.acknowledged bob");
+  }
+
+  @Test
+  void anEndpointHearsThatAnErasureIsPartialAgainAndThenComplete() throws Exception {
+    deliverSince(0);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    awaitAccepted("erasure.completed ann");
+
+    api.authority.operations().register("crm", 1, "olga").join();
+    awaitAccepted("erasures.partial_again 1");
+    api.confirm("crm", 1);
+    awaitAccepted("erasures.complete_again 1");
+
+    assertThat(accepted).hasSize(4);
+  }
+
+  private void awaitAccepted(String message) {
+    await().atMost(Duration.ofSeconds(50)).until(() -> accepted.contains(message));
+  }
+
+  private void deliverSince(long epochMs) throws IOException {
+    receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        call -> {
+          JsonNode body = Json.MAPPER.readTree(call.getRequestBody().readAllBytes());
+          String message =
+              body.get("type").asText()
+                  + " "
+                  + body.at("/data/subject").asText()
+                  + body.at("/data/erasure_ids/0").asText();
+          boolean welcome = accepts.test(message);
+          (welcome ? accepted : rejected).add(message);
+          call.sendResponseHeaders(welcome ? 204 : 400, -1);
+          call.close();
+        });
+    receiver.start();
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
+    Webhook desk = new Webhook("desk", url, List.of(Webhook.newSecret()), epochMs);
+    webhooks =
+        new Webhooks(
+            Node.of(api.config.withWebhooks(List.of(desk))), api.authority.operations().controls());
+  }
+}
