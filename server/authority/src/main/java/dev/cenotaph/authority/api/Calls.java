@@ -11,7 +11,6 @@ import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Exchange;
-import dev.cenotaph.http.HangUps;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Generations;
@@ -64,9 +63,10 @@ public final class Calls {
     } catch (IOException cutOff) {
       throw UnavailableException.callerLeft();
     }
+    Exchange exchange = Exchange.of(context);
     Runnable checkWaiting =
         () -> {
-          if (HangUps.callerLeft(context)) {
+          if (exchange.callerLeft()) {
             throw UnavailableException.callerLeft();
           }
         };
