@@ -26,7 +26,7 @@ Each node made up its own id for a change, and read its own expected generation 
 - Judging a call stamps its target with a new revision, and a call that has not seen the stamp does nothing. That covers a caller who gave up
   and asked again under another key, or none. An erasure is overtaken by a reopening, a cancellation or a confirmation of the holds.
 - The Java client names the revision itself, and only the client raises it. For any other caller the node takes a revision and then checks that
-  the connection is still open, before each submission.
+  the connection is still open (`HangUp`, as for takers of jobs), before each submission.
 
 Nodes no longer guess generations: with a call's id, "any generation" can be judged in the log.
 

@@ -91,6 +91,7 @@ class RightsTest {
           Participation/Barrier: copy-0 notes-0
           Replication/Donate: copy-0
           Replication/Follow: copy-0
+          Replication/Inquire: copy-0
           Replication/Offer: copy-0
           Replication/Seed: copy-0
           Rows/Ack: writer
