@@ -1792,7 +1792,7 @@ components:
         offset: {type: integer}
     StoreBackup:
       type: object
-      required: [path, offset, taken_at_ms, expires_at_ms, scrubbed_at_ms]
+      required: [path, offset, taken_at_ms, expires_at_ms, scrubbed_at_ms, scrubbed_through]
       additionalProperties: false
       properties:
         path: {type: string}
@@ -1800,6 +1800,7 @@ components:
         taken_at_ms: {type: integer}
         expires_at_ms: {type: integer}
         scrubbed_at_ms: {type: integer}
+        scrubbed_through: {type: integer, description: A scrub has left it no row of any erasure up to this id}
     AuthorityBackup:
       type: object
       required: [path, bytes, taken_at_ms]

@@ -10,6 +10,7 @@ import dev.cenotaph.participant.gate.FencedGate;
 import dev.cenotaph.participant.maintenance.Lapses;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.maintenance.MaintenanceContext;
+import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Reminders;
 import dev.cenotaph.participant.saga.Saga;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,15 +97,27 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   /**
-   * Stops the saga, and runs {@code then} once its counts are reported, or at once if they cannot
-   * be.
+   * Stops the saga, and runs {@code then} once its counts and the backups are reported, or at once
+   * if they cannot be.
    */
   void stopSweeping(Runnable then) {
-    if (saga == null || !inGoodStanding() || parts.contact.lost()) {
+    if (saga == null || !canReport()) {
       then.run();
     } else {
-      saga.stop(then);
+      CompletableFuture<Void> backups = reportBackups();
+      saga.stop(() -> backups.thenRun(then));
     }
+  }
+
+  /** Completes once the authority has today's list of backups, or it cannot be given. */
+  CompletableFuture<Void> reportBackups() {
+    return maintenance != null && canReport()
+        ? maintenance.reportBackups().exceptionally(unlisted -> null)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean canReport() {
+    return inGoodStanding() && !parts.contact.lost();
   }
 
   void begin() {
@@ -178,7 +192,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private void survey(Positions own, StartReply record) {
     if (custody == null
         || parts.mirror != null
-        || !own.isEmpty()
+        || !ProgressMark.withoutAny(own).isEmpty()
         || record.getHead().getPosition() <= Saga.BACKLOG_BATCH) {
       resume(own, record, false);
       return;

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ public final class Participant {
 
   private final Identity identity;
   private final LifeCycle life;
+  private static final long BACKUP_REPORT_S = 5;
+
   private final Wiring parts;
 
   /** Loads the node's fences and spool, which blocks, and starts in the background. */
@@ -164,6 +167,26 @@ public final class Participant {
     CompletableFuture<Void> reported = new CompletableFuture<>();
     parts.loop.execute(() -> life.stopSweeping(() -> reported.complete(null)));
     return reported;
+  }
+
+  /**
+   * Completes once certificates name the backups that there are now, or that has taken too long.
+   */
+  public CompletableFuture<Void> reportBackups() {
+    CompletableFuture<Void> reported = new CompletableFuture<>();
+    parts.loop.execute(() -> life.reportBackups().thenRun(() -> reported.complete(null)));
+    return reported.completeOnTimeout(null, BACKUP_REPORT_S, TimeUnit.SECONDS);
+  }
+
+  /**
+   * The tombstones that the node holds, which may lack the newest. Empty if the authority has
+   * disowned them or the node.
+   */
+  public Optional<Tombstones> heldTombstones() {
+    return switch (condition()) {
+      case SERVING, STARTING, QUARANTINED -> Optional.of(Tombstones.of(parts.fences));
+      default -> Optional.empty();
+    };
   }
 
   public Condition condition() {

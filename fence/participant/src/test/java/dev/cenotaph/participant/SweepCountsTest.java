@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +47,71 @@ class SweepCountsTest extends Scenario {
     restart();
     assertThat(counted(afterCrash)).isFalse();
     assertThat(counted(authority.fence("cy"))).isTrue();
+  }
+
+  @Test
+  void aCleanStopHandsNothingOnToOtherData() {
+    Positions backup = progress;
+    stopCleanly();
+    long erasure = authority.fence("ann");
+    progress = backup;
+    restart();
+
+    assertThat(counted(erasure)).isFalse();
+  }
+
+  @Test
+  void rowsThatARestoreBroughtBackAreCountedForNoErasure() {
+    List<Row> backup = Collections.nCopies(6, new Row("ann", 1));
+    authority.fence("ann");
+    pass(1000);
+    authority.fence("ann");
+    for (int i = 0; i < 300; i++) {
+      authority.fence("other-" + i);
+    }
+    pass(6000);
+    long second = authority.fence("ann");
+    rows.addAll(backup);
+    progress = Positions.NONE;
+    restart();
+
+    assertThat(counted(second)).isFalse();
+    assertThat(rows).isEmpty();
+    assertThat(authority.reports).allMatch(report -> report.getRowsSwept() == 0);
+  }
+
+  @Test
+  void aConfirmedCountDoesNotRiseWhenOldRowsComeBack() {
+    assertThat(counted(authority.fence("ann"))).isTrue();
+    rows.add(new Row("ann", 1));
+    progress = Positions.NONE;
+    restart();
+    pass(5000);
+
+    assertThat(rows).isEmpty();
+    assertThat(authority.reports).allMatch(report -> report.getRowsSwept() == 0);
+  }
+
+  @Test
+  void anExternalStoreThatComesBackEmptyReportsALossAndOneThatRestartsDoesNot() {
+    store = new StoreSpec("cache", StoreKind.EXTERNAL, 1, null);
+    authority.incarnation = 0;
+    restart();
+    pass(1000);
+    restart();
+    pass(1000);
+    assertThat(observations()).noneMatch(Observation::getLossAccepted);
+
+    progress = Positions.NONE;
+    restart();
+    pass(1000);
+    assertThat(observations()).anyMatch(Observation::getLossAccepted);
+  }
+
+  private List<Observation> observations() {
+    return authority.receipts.stream()
+        .flatMap(each -> each.getObservationsList().stream())
+        .toList();
   }
 
   @Test

@@ -191,9 +191,14 @@ public final class JournaledEngine implements Engine, Closeable {
   public synchronized void snapshot(Path backup, LogMarker applied) throws IOException {
     var start = new SweepJournal.Cut(ResumePoint.NONE.cut().nextFile(), journal.progress());
     DurableFiles.createFolder(backup);
-    new PurgeMark(backup).write(new PurgeMark(folder).read());
+    new PurgeMark(backup).write(purged());
     stamps.saveAfter(() -> rows.snapshot(backup.resolve(ROWS)), backup);
     new ResumePoint(applied, start).write(backup);
+  }
+
+  /** What the folder's {@link PurgeMark} says. */
+  public Positions purged() throws IOException {
+    return new PurgeMark(folder).read();
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.Scrubber;
@@ -203,7 +204,10 @@ public final class ShardCopy implements Store, Closeable {
   @Override
   public synchronized CompletableFuture<BackupInfo> backup() {
     if (nextBackup == null) {
-      nextBackup = CompletableFuture.supplyAsync(this::takeBackup, upkeep);
+      nextBackup =
+          CompletableFuture.supplyAsync(this::takeBackup, upkeep)
+              .thenCompose(
+                  taken -> role.incarnation().fencing().reportBackups().thenApply(named -> taken));
     }
     return nextBackup.copy();
   }
@@ -215,9 +219,19 @@ public final class ShardCopy implements Store, Closeable {
     return Io.call(role::backup).info();
   }
 
+  /** Without the authority it goes by the fences that it holds. The result says how far that is. */
   @Override
   public CompletableFuture<List<BackupInfo>> scrub() {
-    return role.incarnation().fencing().tombstones().thenCompose(scrubber::scrub);
+    Fencing fencing = role.incarnation().fencing();
+    return fencing
+        .tombstones()
+        .exceptionallyCompose(
+            unverified ->
+                fencing
+                    .heldTombstones()
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> CompletableFuture.failedFuture(unverified)))
+        .thenCompose(scrubber::scrub);
   }
 
   @Override
@@ -255,7 +269,10 @@ public final class ShardCopy implements Store, Closeable {
     List<Backup> due = context.backups().dueForScrub();
     if (!scrubbing && !scrubbedFor.containsAll(due) && role.incarnation().notServing() == null) {
       scrubbing = true;
-      scrub()
+      role.incarnation()
+          .fencing()
+          .tombstones()
+          .thenCompose(scrubber::scrub)
           .whenCompleteAsync(
               (scrubbed, error) -> {
                 if (error == null) {

@@ -8,6 +8,7 @@ import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.contract.Residue;
@@ -50,7 +51,7 @@ class BackupsTest {
       assertThat(scrubbed).hasSize(2);
       assertThat(scrubbed.get(1))
           .usingRecursiveComparison()
-          .ignoringFields("scrubbedAtMs")
+          .ignoringFields("scrubbedAtMs", "scrubbedThrough")
           .isEqualTo(taken);
       assertThat(catalog(node)).extracting(Entry::purged).containsOnly(Positions.of(1));
       assertThat(catalog(node)).extracting(Entry::swept).containsOnly(Positions.NONE);
@@ -90,6 +91,40 @@ class BackupsTest {
       assertThat(residue(node).isEmpty()).isEqualTo(switched);
       assertThat(catalog(node).get(0).purged().contains(1)).isEqualTo(switched);
       node.store().scrub().get();
+      assertThat(residue(node)).isEmpty();
+    }
+  }
+
+  @Test
+  void aScrubNeedsNoAuthorityAndSaysHowFarItGoes() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.serve(NO_TRIMMING);
+      interleave(node, 0, 5);
+      assertThat(node.store().backup().get().scrubbedThrough()).isZero();
+      node.erased.add("ann");
+      node.record.reachable = false;
+
+      assertThat(node.store().scrub().get())
+          .extracting(BackupInfo::scrubbedThrough)
+          .containsOnly(1L);
+      assertThat(residue(node)).isEmpty();
+    }
+  }
+
+  @Test
+  void aScrubDoesNotTrustThePurgeMarkThatCameWithTheData() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.serve(NO_TRIMMING);
+      node.close();
+      new PurgeMark(node.layout().data().resolve("current")).write(Positions.of(1));
+      node.serve(NO_TRIMMING);
+      interleave(node, 0, 5);
+      node.store().backup().get();
+      node.erased.add("ann");
+      assertThat(catalog(node)).extracting(Entry::purged).contains(Positions.of(1));
+
+      node.store().scrub().get();
+
       assertThat(residue(node)).isEmpty();
     }
   }

@@ -12,6 +12,7 @@ import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.store.data.Fencing;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -145,8 +146,20 @@ final class ScriptedFencing implements Fencing, Gate {
   }
 
   @Override
+  public CompletableFuture<Void> reportBackups() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Tombstones> tombstones() {
-    return CompletableFuture.completedFuture(
+    return record.reachable
+        ? CompletableFuture.completedFuture(heldTombstones().orElseThrow())
+        : CompletableFuture.failedFuture(new IOException("The node could not verify its fences"));
+  }
+
+  @Override
+  public Optional<Tombstones> heldTombstones() {
+    return Optional.of(
         new Tombstones() {
           @Override
           public long latest(String subject) {

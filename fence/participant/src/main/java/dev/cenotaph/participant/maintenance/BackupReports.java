@@ -8,6 +8,8 @@ import dev.cenotaph.protocol.v1.Observation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,10 @@ final class BackupReports {
   private final KnownBackups known;
   private BackupList reported = BackupList.getDefaultInstance();
   private boolean busy;
+  private long dueAt;
+
+  /** Shared by those who asked while a listing was under way. */
+  private @Nullable CompletableFuture<Void> next;
 
   BackupReports(
       MaintenanceContext context, Worker worker, BackupCatalog catalog, BackupList remembered) {
@@ -32,6 +38,7 @@ final class BackupReports {
     this.worker = worker;
     this.catalog = catalog;
     known = new KnownBackups(context.identity().store().kind() == StoreKind.EXTERNAL);
+    dueAt = context.loop().nanos();
     rejoin(remembered);
   }
 
@@ -41,10 +48,26 @@ final class BackupReports {
   }
 
   void tick() {
-    if (!busy) {
-      busy = true;
-      worker.call(this::list, this::report, this::failed);
+    if (!busy && context.loop().nanos() - dueAt >= 0) {
+      begin(new CompletableFuture<>());
     }
+  }
+
+  /** Completes once the authority has a list that was made after this call. */
+  CompletableFuture<Void> report() {
+    CompletableFuture<Void> done = next == null ? new CompletableFuture<>() : next;
+    if (busy) {
+      next = done;
+    } else {
+      begin(done);
+    }
+    return done;
+  }
+
+  private void begin(CompletableFuture<Void> done) {
+    busy = true;
+    next = null;
+    worker.call(this::list, listing -> send(listing, done), error -> failed(error, done));
   }
 
   /**
@@ -55,10 +78,16 @@ final class BackupReports {
     return new Listing(catalog.backups(), catalog.deleted());
   }
 
-  private void report(Listing listing) {
+  private void send(Listing listing, CompletableFuture<Void> done) {
     BackupList now = known.update(listing.entries, listing.deleted, context.loop().epochMillis());
     Runnable recorded =
-        () -> worker.run(() -> catalog.recorded(listing.entries), () -> pause(POLL), this::failed);
+        () -> {
+          done.complete(null);
+          worker.run(
+              () -> catalog.recorded(listing.entries),
+              () -> pause(POLL),
+              error -> failed(error, done));
+        };
     if (now.equals(reported)) {
       recorded.run();
     } else {
@@ -67,12 +96,17 @@ final class BackupReports {
     }
   }
 
-  private void failed(Exception error) {
+  private void failed(Exception error, CompletableFuture<Void> done) {
     LOG.warn("Cannot list the backups: {}", error.toString());
+    done.completeExceptionally(error);
     pause(AFTER_FAILURE);
   }
 
   private void pause(Duration length) {
-    context.loop().schedule(length, () -> busy = false);
+    busy = false;
+    dueAt = context.loop().nanos() + length.toNanos();
+    if (next != null) {
+      begin(next);
+    }
   }
 }

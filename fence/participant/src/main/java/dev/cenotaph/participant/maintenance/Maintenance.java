@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,16 @@ public final class Maintenance {
     Worker errands = context.newWorker("maintenance");
     rechecks = new Rechecks(context, errands);
     faults = new FaultWatch(context, saga, record, custody == null ? List::of : custody.warnings());
-    duties =
-        custody == null
-            ? null
-            : new Duties(
-                new Patrol(context, context.tools().surveyor().guard(custody.scan()), record),
-                new Purging(context, custody.purger(), record),
-                new BackupReports(context, errands, custody.backups(), record.getBackups()));
+    if (custody == null) {
+      duties = null;
+    } else {
+      var backups = new BackupReports(context, errands, custody.backups(), record.getBackups());
+      duties =
+          new Duties(
+              new Patrol(context, context.tools().surveyor().guard(custody.scan()), record),
+              new Purging(context, custody.purger(), backups, record),
+              backups);
+    }
     purgeReports = new PurgeReports(context.receipts(), duties == null ? null : duties.purging);
     restoring = record.hasRestoring();
   }
@@ -69,6 +73,14 @@ public final class Maintenance {
    */
   public void survey() {
     faults.tick();
+  }
+
+  /**
+   * Completes once the authority has the backups that there are now, and fails if they cannot be
+   * listed.
+   */
+  public CompletableFuture<Void> reportBackups() {
+    return duties == null ? CompletableFuture.completedFuture(null) : duties.backups.report();
   }
 
   public boolean surveyed() {

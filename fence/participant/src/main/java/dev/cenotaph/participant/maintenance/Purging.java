@@ -35,6 +35,7 @@ final class Purging {
   private final MaintenanceContext context;
   private final Loop loop;
   private final Purger purger;
+  private final BackupReports backups;
   private final Worker worker;
   private final Lapses.FindTracker finds;
   private final Timer runs;
@@ -64,7 +65,8 @@ final class Purging {
   private volatile boolean stopped;
   private volatile @Nullable DutyCycle running;
 
-  Purging(MaintenanceContext context, Purger purger, NodeCustody record) {
+  Purging(MaintenanceContext context, Purger purger, BackupReports backups, NodeCustody record) {
+    this.backups = backups;
     this.context = context;
     this.purger = purger;
     loop = context.loop();
@@ -175,16 +177,35 @@ final class Purging {
           long tookNanos = loop.nanos() - beganAt;
           runs.record(Duration.ofNanos(tookNanos));
           leadNanos = Longs.constrainToRange(3 * tookNanos, deadlineNanos / 4, deadlineNanos);
-          // A row that was found meanwhile may have been removed after the rewrite had passed it.
-          Positions purged = swept.minus(finds.seen());
-          settled = settled.plus(purged);
-          owed = Positions.NONE;
-          lastError = "";
-          cleanAt = beganAt;
-          run.setPositions(purged.toMessage());
-          context.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
+          afterBackups(() -> report(run, swept, beganAt));
         },
         this::failed);
+  }
+
+  /** A certificate that says "purged" must name every backup that was taken before the purge. */
+  private void afterBackups(Runnable then) {
+    backups
+        .report()
+        .whenComplete(
+            (listed, error) -> {
+              if (error == null) {
+                then.run();
+              } else {
+                lastError = Receipts.shortened("Cannot list the backups: " + error.getMessage());
+                loop.schedule(AFTER_FAILURE, () -> afterBackups(then));
+              }
+            });
+  }
+
+  private void report(PurgeRun.Builder run, Positions swept, long beganAt) {
+    // A row that was found meanwhile may have been removed after the rewrite had passed it.
+    Positions purged = swept.minus(finds.seen());
+    settled = settled.plus(purged);
+    owed = Positions.NONE;
+    lastError = "";
+    cleanAt = beganAt;
+    run.setPositions(purged.toMessage());
+    context.receipts().observe(Observation.newBuilder().setPurged(run), () -> busy = false);
   }
 
   private void failed(Exception error) {

@@ -87,6 +87,13 @@ final class Progress {
     }
   }
 
+  /** Tries to save the {@link ProgressMark#OWNER}. Data that lacks it only makes fewer claims. */
+  void markOwner(long owner, Runnable then) {
+    verified = ProgressMark.OWNER.with(verified, owner);
+    Positions marked = verified;
+    tools.commitWorker().run(() -> tools.engine().commit(marked), then, error -> then.run());
+  }
+
   Positions positions() {
     return verified;
   }

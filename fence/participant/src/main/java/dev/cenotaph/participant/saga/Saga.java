@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CleanStop;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
@@ -67,6 +68,7 @@ public final class Saga {
   /** Positions that are confirmed or in hand. Everything else in the fence log is still to do. */
   private Positions taken = Positions.NONE;
 
+  private long incarnation;
   private boolean halted;
   private long takenAt;
   private boolean beganEmpty;
@@ -107,8 +109,15 @@ public final class Saga {
   /** Compares the progress that came with the data to the authority's record of this node. */
   public void resume(Positions own, StartReply record) {
     Positions confirmed = Positions.from(record.getConfirmed());
-    tools.counts().resume(record);
+    incarnation = record.getIncarnation();
+    tools
+        .counts()
+        .resume(
+            record, ProgressMark.OWNER.in(own) == ProgressMark.leftBy(identity, incarnation - 1));
     progress.resume(own);
+    if (identity.store().kind() == StoreKind.EXTERNAL) {
+      watchForLoss(own, record);
+    }
     noteEra(record);
     taken = own.intersect(confirmed);
     Positions unfinished = Positions.from(record.getCustody().getRestoring().getRewound());
@@ -118,6 +127,24 @@ public final class Saga {
     if (quarantined()) {
       LOG.warn(
           "This node's data predates {} fences; it sweeps before it serves", quarantine().size());
+    }
+  }
+
+  /**
+   * An external store has no log to show that writes are missing. Data that went back shows it, and
+   * so does data with no mark at all, since every first start leaves one.
+   */
+  private void watchForLoss(Positions own, StartReply record) {
+    Runnable mark =
+        () -> {
+          if (own.isEmpty() && ProgressMark.OWNER.in(progress.positions()) == 0) {
+            progress.markOwner(ProgressMark.leftBy(identity, 0), () -> {});
+          }
+        };
+    if (record.getCustody().hasRestoring() || (own.isEmpty() && incarnation > 1)) {
+      receipts.observe(Observation.newBuilder().setLossAccepted(true), mark);
+    } else {
+      mark.run();
     }
   }
 
@@ -131,6 +158,7 @@ public final class Saga {
     Positions confirmed = Positions.from(record.getConfirmed());
     taken = taken.minus(progress.positions().minus(confirmed));
     quarantine.add(Quarantine.owed(record).minus(progress.positions()));
+    incarnation = self.getNumber();
     receipts.speakAs(self, confirmed);
     inspections.rejoin();
     noteEra(record);
@@ -278,7 +306,7 @@ public final class Saga {
 
   /**
    * Sweeps no more, and runs {@code then} once the authority has every count, so that the next
-   * incarnation can go on from them.
+   * incarnation can go on from them if it starts on the same data.
    */
   public void stop(Runnable then) {
     loop.checkOnLoop();
@@ -288,10 +316,10 @@ public final class Saga {
       loop.schedule(WHILE_STOPPING, () -> stop(then));
       return;
     }
-    receipts.observe(
-        Observation.newBuilder()
-            .setStopped(CleanStop.newBuilder().setCountedFrom(tools.counts().countedFrom())),
-        then);
+    CleanStop stop = CleanStop.newBuilder().setCountedFrom(tools.counts().countedFrom()).build();
+    progress.markOwner(
+        ProgressMark.leftBy(identity, incarnation),
+        () -> receipts.observe(Observation.newBuilder().setStopped(stop), then));
   }
 
   /**

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Sweep {
   final long position;
   final String subject;
+  private final long generation;
   private final FenceLog fences;
 
   /** The rows removed in all passes so far, and those left, which is -1 until they are counted. */
@@ -27,6 +28,12 @@ public final class Sweep {
    * now, and adds them to its count.
    */
   boolean again;
+
+  /** Whether the authority has this node's count already, so that these rows only came back. */
+  boolean confirmed;
+
+  /** Whether the data has yet to be swept of some erasures that were complete long ago. */
+  boolean onOldData;
 
   /**
    * Whether the remaining rows have been sent for counting, which happens once, and whether that
@@ -52,10 +59,11 @@ public final class Sweep {
 
   long dueAt;
 
-  private Sweep(FenceLog fences, long position, String subject) {
+  private Sweep(FenceLog fences, long position, Fence tombstone) {
     this.fences = fences;
     this.position = position;
-    this.subject = subject;
+    subject = tombstone.getSubject();
+    generation = tombstone.getGeneration();
   }
 
   /** The erasures among some positions whose subjects a node owns. It reads the disk. */
@@ -67,7 +75,7 @@ public final class Sweep {
           for (Fence fence : fences.read(first, last)) {
             if (Generations.isTombstone(fence.getGeneration())
                 && identity.owns(fence.getSubject())) {
-              sweeps.add(new Sweep(fences, position, fence.getSubject()));
+              sweeps.add(new Sweep(fences, position, fence));
             }
             position++;
           }
@@ -94,6 +102,26 @@ public final class Sweep {
     return fences.surelyStands(subject, position)
         ? Long.MAX_VALUE
         : Generations.deadThrough(fences.generation(subject));
+  }
+
+  /**
+   * Whether the rows that it removes may belong to another erasure of the same subject. A sweep
+   * takes every dead generation, and does not say which.
+   */
+  boolean sharesRows() {
+    boolean erasedBefore = generation > Generations.FIRST + 1;
+    boolean erasedSince =
+        !fences.surelyStands(subject, position) && fences.generation(subject) > generation + 1;
+    return erasedSince || (erasedBefore && onOldData);
+  }
+
+  /** Whether the rows that it meets are this erasure's count. */
+  boolean counts() {
+    return !confirmed && !sharesRows();
+  }
+
+  long newestFence() {
+    return fences.position();
   }
 
   boolean verifiable() {

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.saga;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
@@ -34,6 +35,9 @@ public final class SweepCounts {
   private final Verifier verifier;
   private final Worker counter;
 
+  /** The erasures that had been dealt with before this incarnation began. */
+  private Positions owed = Positions.NONE;
+
   private long countedFrom = 1;
   private boolean firstIncarnation;
   private boolean opened;
@@ -49,13 +53,17 @@ public final class SweepCounts {
 
   /**
    * Decides which counts survive a restart. After a crash none does, since the last process may
-   * have removed rows for any erasure without reporting them.
+   * have removed rows for any erasure without reporting them. Nor does any on other data than that
+   * which stopped, since a purge or a scrub may have taken rows from it that no sweep had counted.
    */
-  void resume(StartReply record) {
+  void resume(StartReply record, boolean sameData) {
+    owed = Quarantine.owed(record);
     CleanStop stop = record.getCustody().getCleanStop();
     firstIncarnation = record.getIncarnation() == 1;
     boolean handedOver =
-        stop.getCountedFrom() != 0 && stop.getIncarnation() == record.getIncarnation() - 1;
+        sameData
+            && stop.getCountedFrom() != 0
+            && stop.getIncarnation() == record.getIncarnation() - 1;
     if (handedOver) {
       lostThrough(stop.getCountedFrom() - 1);
     } else if (!firstIncarnation) {
@@ -91,6 +99,11 @@ public final class SweepCounts {
     return unreported == 0;
   }
 
+  /** Whether data with this progress may still hold rows of erasures that are long complete. */
+  boolean predatesOwed(Positions progress) {
+    return !progress.containsAll(owed);
+  }
+
   void sweeping() {
     unreported++;
   }
@@ -112,6 +125,12 @@ public final class SweepCounts {
         receipts.removedMore(sweep.position, removed[i]);
         continue;
       }
+      if (sweep.sharesRows()) {
+        lostThrough(sweep.newestFence());
+      }
+      if (!sweep.counts()) {
+        continue;
+      }
       sweep.rowsSwept += removed[i];
       if (sweep.rowsLeft > 0) {
         sweep.rowsLeft = Math.max(0, sweep.rowsLeft - removed[i]);
@@ -123,7 +142,7 @@ public final class SweepCounts {
   /** Counts the rows that the unfinished sweeps have left, once for each. */
   void countRest(List<Sweep> part, Receipts receipts) {
     List<Sweep> sweeps =
-        part.stream().filter(s -> !s.claimsDone && !s.countAsked && !s.again).toList();
+        part.stream().filter(s -> !s.claimsDone && !s.countAsked && s.counts()).toList();
     if (sweeps.isEmpty()) {
       return;
     }

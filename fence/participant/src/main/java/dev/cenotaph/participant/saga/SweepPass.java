@@ -69,9 +69,11 @@ public final class SweepPass {
 
   void start() {
     long newest = 0;
+    boolean onOldData = tools.counts.predatesOwed(progress.get());
     for (Sweep sweep : sweeps) {
-      sweep.again =
-          progress.get().contains(sweep.position) && receipts.confirmed().contains(sweep.position);
+      sweep.confirmed = receipts.confirmed().contains(sweep.position);
+      sweep.again = sweep.confirmed && progress.get().contains(sweep.position);
+      sweep.onOldData = onOldData;
       sweep.claimsDone = false;
       sweep.error = null;
       newest = Math.max(newest, sweep.position);

@@ -85,6 +85,11 @@ public record Backup(
 
   BackupInfo info(long expiresAtMs) {
     return new BackupInfo(
-        folder.toString(), marker.offset(), entry.takenAtMs(), expiresAtMs, entry.scrubbedAtMs());
+        folder.toString(),
+        marker.offset(),
+        entry.takenAtMs(),
+        expiresAtMs,
+        entry.scrubbedAtMs(),
+        scrubs == 0 ? 0 : purged().watermark());
   }
 }

@@ -76,6 +76,9 @@ public final class Backups implements BackupCatalog {
   private final Multiset<Backup> pinned = HashMultiset.create();
   private long lastNumber;
 
+  /** The backup that is being taken, whose files already hold rows. */
+  private volatile @Nullable Entry drafted;
+
   private final InstantSource clock;
   private final long openedAtMs;
   private final long openedAtNanos = System.nanoTime();
@@ -186,6 +189,7 @@ public final class Backups implements BackupCatalog {
     Stream.concat(leaving.stream(), oldestFirst.stream())
         .map(this::entryOf)
         .forEach(entry -> byId.putIfAbsent(entry.id(), entry));
+    Optional.ofNullable(drafted).ifPresent(entry -> byId.putIfAbsent(entry.id(), entry));
     return List.copyOf(byId.values());
   }
 
@@ -261,6 +265,9 @@ public final class Backups implements BackupCatalog {
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
     Path folder = root.resolve("%010d".formatted(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
+    String id = folder.getFileName().toString();
+    long expiresAtMs = takenAtMs + retention.toMillis();
+    drafted = new Entry(id, takenAtMs, expiresAtMs, engine.progress(), engine.purged(), 0);
     Backup backup;
     try {
       DurableFiles.createFolder(draft());
@@ -273,6 +280,7 @@ public final class Backups implements BackupCatalog {
       backup = publish(folder);
     } finally {
       FileTrees.delete(draft());
+      drafted = null;
     }
     prune();
     return backup;

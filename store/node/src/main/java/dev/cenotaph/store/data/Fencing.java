@@ -4,6 +4,7 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.LogMarks;
+import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -33,6 +34,12 @@ public interface Fencing extends LogRegistry, AutoCloseable {
 
   /** Completes once they include every erasure acknowledged before the call. */
   CompletableFuture<Tombstones> tombstones();
+
+  /** See {@link Participant#heldTombstones}. */
+  Optional<Tombstones> heldTombstones();
+
+  /** See {@link Participant#reportBackups}. */
+  CompletableFuture<Void> reportBackups();
 
   /** See {@link LogMarks#recordLoss}. */
   CompletableFuture<Void> recordLoss();
@@ -88,6 +95,16 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public CompletableFuture<Tombstones> tombstones() {
         return live.tombstones();
+      }
+
+      @Override
+      public Optional<Tombstones> heldTombstones() {
+        return live.participant().heldTombstones();
+      }
+
+      @Override
+      public CompletableFuture<Void> reportBackups() {
+        return live.participant().reportBackups();
       }
 
       @Override

@@ -64,7 +64,9 @@ public final class Scrubber implements AutoCloseable {
             });
     Backups backups = context.backups();
     Positions erasures = Positions.range(1, tombstones.position());
-    Predicate<Backup> clean = backup -> backup.purged().containsAll(erasures);
+    // A purge mark that came with the data knows nothing of rows that were put in behind the gate.
+    Predicate<Backup> clean =
+        backup -> backup.scrubs() > 0 ? backup.purged().containsAll(erasures) : erasures.isEmpty();
     // A busy primary could take new backups as fast as they are scrubbed.
     List<Backup> present = backups.all();
     for (Backup old; (old = backups.pinFirst(clean.negate().and(present::contains))) != null; ) {

@@ -159,7 +159,8 @@ final class ScriptedStore implements Store {
 
   @Override
   public CompletableFuture<BackupInfo> backup() {
-    return CompletableFuture.completedFuture(new BackupInfo("/backups/" + (shard + 1), 7, 0, 1, 0));
+    return CompletableFuture.completedFuture(
+        new BackupInfo("/backups/" + (shard + 1), 7, 0, 1, 0, 0));
   }
 
   @Override

@@ -15,11 +15,12 @@ public final class ScrubCommand extends NodeCommand {
     StringBuilder text = new StringBuilder();
     for (JsonNode backup : backups.path("items")) {
       text.append("\n  ").append(backup.path("path").asText());
+      text.append(", up to erasure ").append(backup.path("scrubbed_through").asLong());
     }
     print(
         backups,
         text.isEmpty()
             ? node + " has no backup"
-            : "These backups of " + node + " hold no row of any erasure so far:" + text);
+            : "These backups of " + node + " hold no row of any erasure that it knows of:" + text);
   }
 }
