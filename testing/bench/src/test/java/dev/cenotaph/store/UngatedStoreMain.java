@@ -103,6 +103,16 @@ public final class UngatedStoreMain {
     }
 
     @Override
+    public Optional<Tombstones> heldTombstones() {
+      return real.heldTombstones();
+    }
+
+    @Override
+    public CompletableFuture<Void> reportBackups() {
+      return real.reportBackups();
+    }
+
+    @Override
     public long incarnation() {
       return real.incarnation();
     }

@@ -167,12 +167,10 @@ final class InspectionLedger {
     NodeCustody.Builder next = node.kept().record().toBuilder();
     findings.forEach(
         (position, finding) -> {
-          if (finding.getRetainedCount() == 0) {
-            noteEnd(
-                position,
-                records.leftovers(member.number(), position),
-                found.getStoreNowMs(),
-                next);
+          long keptUntilMs =
+              lastDate(records.leftovers(member.number(), position).getRetainedList());
+          if (lastDate(finding.getRetainedList()) < keptUntilMs) {
+            noteEnd(position, keptUntilMs, found.getStoreNowMs(), next);
           }
           Leftovers left = update(member, node, position, finding, atMs);
           if (!verified.contains(position)) {
@@ -216,11 +214,15 @@ final class InspectionLedger {
     return after;
   }
 
-  /** Records enough for a node to tell, from its reminders, that a restore has undone the end. */
-  private static void noteEnd(
-      long position, Leftovers before, long nowMs, NodeCustody.Builder next) {
-    long untilMs =
-        before.getRetainedList().stream().mapToLong(Retained::getUntilMs).max().orElse(0);
+  private static long lastDate(List<Retained> kept) {
+    return kept.stream().mapToLong(Retained::getUntilMs).max().orElse(0);
+  }
+
+  /**
+   * Records enough for a node to tell, from its reminders, that a restore has brought back the rows
+   * that were to be kept longest, and are gone.
+   */
+  private static void noteEnd(long position, long untilMs, long nowMs, NodeCustody.Builder next) {
     if (untilMs > nowMs) {
       next.setEndedEarly(
               Positions.from(next.getEndedEarly()).plus(Positions.of(position)).toMessage())

@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.retention;
 
+import dev.cenotaph.participant.saga.ProgressMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.View;
@@ -54,7 +55,7 @@ class KeptRowsTest extends Scenario {
     assertThat(books.sweeps).isEqualTo(sweeps);
     assertThat(bank.serving()).isTrue();
     assertThat(bank.status().exceptions()).isZero();
-    assertThat(books.data.progress.toMessage().getBoundsList()).containsExactly(1L, 6000L);
+    assertThat(ProgressMark.withoutAny(books.data.progress).toMessage().getBoundsList()).containsExactly(1L, 6000L);
     assertThat(retainedCount()).isEqualTo(3000);
     pass(220);
     assertThat(retainedCount()).isZero();
@@ -101,6 +102,26 @@ class KeptRowsTest extends Scenario {
     assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
 
     bank.restore(with);
+    pass(10);
+    assertThat(stage(id)).isEqualTo(Stage.RETAINED);
+  }
+
+  @Test
+  void keptRowsComeBackOnRecordAfterAnotherBackupsRowsWereKeptInTheirPlace() {
+    Books.Data empty = books.data.copy();
+    books.add("ann", 1, inSeconds(30));
+    Books.Data shorter = books.data.copy();
+    bank.restore(empty);
+    pass(5);
+    books.add("ann", 1, inSeconds(1000));
+    long id = bank.erase("ann");
+    pass(5);
+    Books.Data longer = books.data.copy();
+    bank.restore(shorter);
+    pass(40);
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+
+    bank.restore(longer);
     pass(10);
     assertThat(stage(id)).isEqualTo(Stage.RETAINED);
   }
