@@ -90,6 +90,17 @@ public interface Disk {
     /** Reads as much of the range as the file has, whichever handle wrote it. */
     ByteBuffer readUpTo(long offset, int length);
 
+    /**
+     * Writes a stretch again as it reads now, so that the next sync must carry it. After a failed
+     * sync, Linux keeps the pages for reading but never writes them again.
+     */
+    default void rewrite(long from, long to) {
+      int step = 128 << 10;
+      for (long at = from; at < to; at += step) {
+        write(readUpTo(at, (int) Math.min(step, to - at)), at);
+      }
+    }
+
     void truncate(long size);
 
     void sync();

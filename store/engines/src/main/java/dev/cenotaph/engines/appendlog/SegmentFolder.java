@@ -6,6 +6,7 @@ import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
@@ -134,7 +135,7 @@ final class SegmentFolder implements Closeable {
       Segment growing = last();
       sealer.execute(
           () -> {
-            Io.run(growing::sync);
+            orHalt(growing::sync);
             syncing.set(false);
           });
     }
@@ -240,6 +241,15 @@ final class SegmentFolder implements Closeable {
     }
   }
 
+  /** A later sync would succeed without the lost pages, and a manifest would then cover them. */
+  private static void orHalt(Io.Action sync) {
+    try {
+      sync.run();
+    } catch (IOException e) {
+      Fatal.halt("Cannot sync the append log", e);
+    }
+  }
+
   private static boolean isDraft(Path file) {
     return MoreFiles.getFileExtension(file).equals("new");
   }
@@ -248,7 +258,7 @@ final class SegmentFolder implements Closeable {
     saved.awaitSealed();
     List<Segment.State> states = saved.segments().stream().map(Segment::state).toList();
     if (!states.isEmpty()) {
-      saved.last().sync();
+      orHalt(saved.last()::sync);
     }
     Manifest.write(folder, states);
     return states;
@@ -292,7 +302,7 @@ final class SegmentFolder implements Closeable {
     CompletableFuture<?> sealed = view.sealed();
     if (!all().isEmpty()) {
       Segment full = last();
-      sealed = CompletableFuture.runAsync(() -> Io.run(full::seal), sealer);
+      sealed = CompletableFuture.runAsync(() -> orHalt(full::seal), sealer);
     }
     view = view.plus(fresh, sealed);
   }

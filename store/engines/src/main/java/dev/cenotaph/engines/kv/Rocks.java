@@ -3,6 +3,7 @@ package dev.cenotaph.engines.kv;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Fatal;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
@@ -108,11 +109,14 @@ public final class Rocks implements AutoCloseable {
     }
   }
 
+  /** A failure ends the process, since RocksDB takes no write after one. */
   public void flush() throws IOException {
     call(
         () -> {
           try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             db.flush(options, handles);
+          } catch (RocksDBException e) {
+            Fatal.halt("Cannot flush " + folder, e);
           }
           return true;
         });
@@ -128,6 +132,10 @@ public final class Rocks implements AutoCloseable {
         () -> {
           try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(folder.toString());
+          } catch (RocksDBException e) {
+            // This fails too if the fault lies with the database, and not with the new folder.
+            flush();
+            throw e;
           }
           return true;
         });

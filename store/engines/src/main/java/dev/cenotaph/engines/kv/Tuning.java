@@ -66,7 +66,7 @@ final class Tuning implements AutoCloseable {
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
-          .setListeners(List.of(pace, compactor))
+          .setListeners(List.of(pace, compactor, own(new FailedWrites())))
           .setRateLimiter(own(pace.limiter))
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)

@@ -1,11 +1,15 @@
 package dev.cenotaph.engines.kv;
 
+import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.tombstones;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.appendlog.AppendLogEngine;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,23 +22,77 @@ import org.junit.jupiter.api.io.TempDir;
 class HaltTest {
   @Test
   void aProcessThatHaltsDuringACompactionEnds(@TempDir Path folder) throws Exception {
+    assertThat(outputOfHalted(Halting.class, folder)).contains("Compacting");
+  }
+
+  @Test
+  void aKeyValueEngineThatCannotFlushForABackupEndsTheProcess(@TempDir Path folder)
+      throws Exception {
+    assertThat(outputOfHalted(FailingFlush.class, folder)).contains("Backing up");
+  }
+
+  @Test
+  void anAppendLogThatCannotSyncForABackupEndsTheProcess(@TempDir Path folder) throws Exception {
+    assertThat(outputOfHalted(FailingSync.class, folder)).contains("Backing up");
+  }
+
+  private static String outputOfHalted(Class<?> main, Path folder) throws Exception {
     Path output = folder.resolve("output");
     Process node =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-cp",
                 System.getProperty("java.class.path"),
-                Halting.class.getName(),
+                main.getName(),
                 folder.resolve("data").toString())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
     try {
       assertThat(node.waitFor(60, SECONDS)).isTrue();
-      assertThat(node.exitValue()).isNotZero();
-      assertThat(Files.readString(output)).contains("Compacting");
+      assertThat(node.exitValue()).as("halted, or killed for halting slowly").isIn(70, 137);
+      return Files.readString(output);
     } finally {
       node.destroyForcibly();
+    }
+  }
+
+  /** Carries on, as a node does after a backup has failed. */
+  private static void backUp(RowEngine engine, Path data, Io.Action fault) throws IOException {
+    engine.apply(List.of(put(1, "ann", 1, "key", "value")));
+    System.out.println("Backing up");
+    fault.run();
+    try {
+      engine.snapshot(data.resolveSibling("backup"));
+    } catch (IOException e) {
+      System.exit(0);
+    }
+  }
+
+  static final class FailingFlush {
+    private FailingFlush() {}
+
+    public static void main(String[] args) throws IOException {
+      Path data = Path.of(args[0]);
+      backUp(
+          new KeyValueEngine(data),
+          data,
+          () -> {
+            for (int number = 1; number < 100; number++) {
+              Files.createSymbolicLink(
+                  data.resolve("%06d.sst".formatted(number)), data.resolve("no/such/folder"));
+            }
+          });
+    }
+  }
+
+  /** A file's channel fails its next call on a thread that is interrupted. */
+  static final class FailingSync {
+    private FailingSync() {}
+
+    public static void main(String[] args) throws IOException {
+      Path data = Path.of(args[0]);
+      backUp(new AppendLogEngine(data), data, Thread.currentThread()::interrupt);
     }
   }
 

@@ -279,11 +279,8 @@ final class SegmentFile implements AutoCloseable, Framing {
     return size();
   }
 
-  /** Writes a stretch again as it reads now, so that the next sync must carry it to the disk. */
   void rewrite(long from, long to) {
-    for (long at = from; at < to; at += BLOCK_BYTES) {
-      file.write(file.readUpTo(at, (int) Math.min(BLOCK_BYTES, to - at)), at);
-    }
+    file.rewrite(from, to);
   }
 
   long size() {

@@ -88,7 +88,6 @@ final class SegmentIndex {
     }
     SegmentFile file = open(tail.sequence());
     file.truncate(tail.position());
-    // After a failed sync, Linux keeps the pages for reading but never writes them again.
     file.rewrite(tail.position() - tail.doubtfulBytes(), tail.position());
     file.sync();
     return file;

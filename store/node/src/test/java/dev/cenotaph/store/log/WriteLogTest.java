@@ -22,6 +22,7 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.writable.LogThreads;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -131,7 +132,10 @@ class WriteLogTest {
           if (method.getName().equals("write")) {
             written.append(ISO_8859_1.decode(((ByteBuffer) arguments[0]).duplicate()));
           }
-          Object result = method.invoke(real, arguments);
+          Object result =
+              method.isDefault()
+                  ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                  : method.invoke(real, arguments);
           return result instanceof Disk disk
               ? watched(Disk.class, disk, written)
               : result instanceof Disk.File file ? watched(Disk.File.class, file, written) : result;

@@ -1,0 +1,28 @@
+package dev.cenotaph.engines.kv;
+
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
+
+import dev.cenotaph.core.Fatal;
+import java.io.IOException;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationInfo;
+
+/**
+ * Ends the process when a table file cannot be written or synced. RocksDB would only turn
+ * read-only, and the node would go on confirming writes. {@code onBackgroundError} will not do: the
+ * Java binding has no names for the reasons that a database with no write-ahead log gives.
+ */
+final class FailedWrites extends AbstractEventListener {
+  FailedWrites() {
+    super(ON_TABLE_FILE_CREATED);
+  }
+
+  @Override
+  public void onTableFileCreated(TableFileCreationInfo file) {
+    Status status = file.getStatus();
+    if (status.getCode() == Status.Code.IOError) {
+      Fatal.halt("Cannot write a table file", new IOException(status.getState()));
+    }
+  }
+}
