@@ -56,6 +56,20 @@ class TakeoverTest extends ShardScript {
   }
 
   @RepeatedTest(ShardScript.SEEDS)
+  void aPrimaryWhoseLinkKeepsStallingIsReplacedThoughItIsHeard() {
+    Duration stall = Duration.ofMillis(550);
+    for (int stalls = 0; stalls < 40 && !serves(b) && !serves(c); stalls++) {
+      for (var other : run.cluster().hosts()) {
+        world.network().separate(a.name(), other.name(), stall);
+      }
+      run.apps().write(a, "kim", List.of(1L), verdict -> {});
+      world.pass(stall);
+      world.pass(MOMENT.multipliedBy(2));
+    }
+    await(() -> serves(b) || serves(c));
+  }
+
+  @RepeatedTest(ShardScript.SEEDS)
   void aJoinerConfirmsNothingUntilTheAuthorityHasAcceptedIt() {
     Dam toC = dam(a, c);
     await(() -> set().equals(List.of(a, b)));

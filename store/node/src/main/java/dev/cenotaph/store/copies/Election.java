@@ -35,6 +35,9 @@ final class Election {
   /** A follower answers a seal only after its disk has finished, which may be slow. */
   private static final long SEAL_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** How long the third copy's seal is awaited, if the shard would otherwise go back. */
+  private static final long THIRD_SEAL_NANOS = Duration.ofMillis(200).toNanos();
+
   /** How long a gap must last before it is reported. The copies of a restart come up apart. */
   private static final long STOPPED_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -72,6 +75,7 @@ final class Election {
   private Stage stage = Stage.IDLE;
   private long claimed;
   private long claimedAtNanos;
+  private String formerPrimary = "";
 
   /**
    * The version of the state in which this copy last won. While the state stays that, no set has
@@ -172,6 +176,7 @@ final class Election {
       stage = Stage.SEALING;
       claimed = state.getEpoch();
       claimedAtNanos = loop.nanos();
+      formerPrimary = before.getInSyncCount() == 0 ? "" : before.getInSync(0).getNode();
       seals.clear();
       owner.settledStance().thenAccept(own -> sealed(peers.self(), state.getEpoch(), own));
       tick();
@@ -194,6 +199,7 @@ final class Election {
         peers.send(node, claimed, seal);
       }
     }
+    handOverIfBeaten();
   }
 
   void sealed(CopyProcess from, long epoch, Stance stance) {
@@ -210,23 +216,48 @@ final class Election {
       rest();
       wonAtVersion = owner.state().getVersion();
       owner.won(claimed);
-    } else if (gapAmong(seals.values()) == null) {
-      stage = Stage.IDLE;
-      stances.clear();
-      Answer best = best(seals.values()).orElseThrow();
-      var handOver = CopyMessage.newBuilder().setHandOver(CopyMessage.Empty.getDefaultInstance());
-      peers.send(best.from().getNode(), claimed, handOver);
+    } else {
+      handOverIfBeaten();
     }
   }
 
-  /** Whether this copy's log is as good as those of enough others to hold all that is committed. */
+  /**
+   * The former primary often has the longest log, by frames that were never confirmed. It was left
+   * for a reason, so it gets the shard back only if the others cannot do without it.
+   */
+  private void handOverIfBeaten() {
+    if (!seals.containsKey(peers.self().getNode()) || gapAmong(seals.values()) != null) {
+      return;
+    }
+    List<Answer> others =
+        seals.values().stream()
+            .filter(each -> !each.from().getNode().equals(formerPrimary))
+            .toList();
+    Answer best =
+        best(others)
+            .filter(other -> !other.from().equals(peers.self()) && holdsAll(other, seals.values()))
+            .orElse(best(seals.values()).orElseThrow());
+    if (best.from().getNode().equals(formerPrimary)
+        && seals.size() < owner.state().getCopiesCount()
+        && loop.nanos() - claimedAtNanos < THIRD_SEAL_NANOS) {
+      return;
+    }
+    stage = Stage.IDLE;
+    stances.clear();
+    var handOver = CopyMessage.newBuilder().setHandOver(CopyMessage.Empty.getDefaultInstance());
+    peers.send(best.from().getNode(), claimed, handOver);
+  }
+
   private boolean wins(Answer own, Collection<Answer> answers) {
+    boolean wonBefore = wonAtVersion == owner.state().getVersion();
+    return acceptsLoss || wonBefore || (mayLead() && holdsAll(own, answers));
+  }
+
+  /** Whether a copy's log is as good as those of enough others to hold all that is committed. */
+  private boolean holdsAll(Answer own, Collection<Answer> answers) {
     List<Answer> noBetter =
         answers.stream().filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0).toList();
-    boolean wonBefore = wonAtVersion == owner.state().getVersion();
-    return acceptsLoss
-        || wonBefore
-        || (mayLead() && coverage(noBetter).isComplete() && shortfall(own, answers) == null);
+    return coverage(noBetter).isComplete() && shortfall(own, answers) == null;
   }
 
   /**

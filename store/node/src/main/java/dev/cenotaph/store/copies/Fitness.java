@@ -1,5 +1,6 @@
 package dev.cenotaph.store.copies;
 
+import com.google.common.primitives.Ints;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.WriteLog;
@@ -12,6 +13,17 @@ final class Fitness {
 
   /** Ticks are counted, so that a primary which was paused does not blame the authority. */
   private static final int CUT_OFF_TICKS = 50;
+
+  /**
+   * On a lossy link most barriers get through in the end. A late tick weighs this many timely ones,
+   * so the link counts as lossy if over a tenth are late, for {@link #CUT_OFF_TICKS} on balance.
+   */
+  private static final int LATE_TICK_WEIGHT = 9;
+
+  private static final int LOSSY = LATE_TICK_WEIGHT * CUT_OFF_TICKS;
+
+  /** Long enough to show that the delays are not the authority's own. */
+  private static final long SOUND_LINK_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final int STUCK_TICKS = 20;
 
@@ -34,6 +46,7 @@ final class Fitness {
   private long slowTicks;
   private int cutOffTicks;
   private int stuckTicks;
+  private int lateness;
   private long durableOffset;
 
   Fitness(Leader leader, WriteLog log, CopyRole.Context copy) {
@@ -51,7 +64,13 @@ final class Fitness {
     boolean slow = leader.writer().awaitsOwnDisk() && log.durableOffset() == durableOffset;
     slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & LAST_TICKS;
     durableOffset = log.durableOffset();
-    cutOffTicks = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0 ? cutOffTicks + 1 : 0;
+    boolean late = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0;
+    cutOffTicks = late ? cutOffTicks + 1 : 0;
+    // A node with a lease sends few barriers, but its heartbeats go unanswered too.
+    boolean lateAlone =
+        (late || leader.aloneNanos() > BARRIER_IS_LATE.toNanos())
+            && leader.nanosSinceAFollowerWasLate() >= SOUND_LINK_NANOS;
+    lateness = Ints.constrainToRange(lateness + (lateAlone ? LATE_TICK_WEIGHT : -1), 0, 2 * LOSSY);
     stuckTicks = host.isStuck() ? stuckTicks + 1 : 0;
     String why = null;
     if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
@@ -60,6 +79,8 @@ final class Fitness {
       why = "its engine or an upload stands still";
     } else if (cutOffTicks >= CUT_OFF_TICKS) {
       why = "it cannot reach the authority";
+    } else if (lateness >= LOSSY) {
+      why = "its link keeps stalling";
     } else if (Messenger.isWrittenOff(state, node)) {
       why = "its disk is written off";
     }

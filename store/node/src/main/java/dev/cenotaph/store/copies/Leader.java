@@ -279,6 +279,14 @@ final class Leader {
     return best == null ? null : best.getNode();
   }
 
+  /** For how long no follower has said that it is waiting for the authority. */
+  synchronized long nanosSinceAFollowerWasLate() {
+    return followers.values().stream()
+        .mapToLong(each -> each.state().nanosWithAuthority(clock.nanos()))
+        .min()
+        .orElse(0);
+  }
+
   /** For how long no follower has answered, if one is needed. */
   synchronized long aloneNanos() {
     return peers.isOnly(rule.accepted())
