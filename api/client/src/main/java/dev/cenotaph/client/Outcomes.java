@@ -21,7 +21,8 @@ final class Outcomes {
     TurnedAway away = rejection.getTurnedAway();
     String detail = describe(node, rejection);
     return switch (away.getCause()) {
-      case OVERLOADED -> new Outcome.Overloaded(detail);
+      case OVERLOADED ->
+          away.getNoPrimary() ? new Outcome.Unreachable(detail) : new Outcome.Overloaded(detail);
       case NOT_PRIMARY -> new Outcome.Unreachable(detail);
       case OUTCOME_UNKNOWN -> new Outcome.Unknown(detail);
       default -> new Outcome.Invalid(detail);

@@ -1,12 +1,10 @@
 package dev.cenotaph.client;
 
-import dev.cenotaph.protocol.v1.RowsGrpc;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +13,6 @@ import org.jspecify.annotations.Nullable;
  * passes. The answer is one node's alone, so it never mixes the pieces of two values.
  */
 final class PrimaryCall<Q, R> {
-  /** Any copy answers these, so an answer does not show who the primary is. */
-  private static final Set<MethodDescriptor<?, ?>> COUNTS =
-      Set.of(RowsGrpc.getCountMethod(), RowsGrpc.getCountEachMethod());
-
   private final Route route;
   private final MethodDescriptor<Q, R> method;
   private final Q request;
@@ -121,9 +115,7 @@ final class PrimaryCall<Q, R> {
       answer.completeExceptionally(lastFailure(route, Status.fromThrowable(failure)));
       return;
     }
-    if (!COUNTS.contains(method)) {
-      route.answered(node, choice);
-    }
+    route.answered(node, choice);
     answer.complete(all);
   }
 

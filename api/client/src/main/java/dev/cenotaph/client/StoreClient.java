@@ -52,6 +52,8 @@ import java.util.stream.IntStream;
 public final class StoreClient {
   private static final Outcome NO_ROOM =
       new Outcome.Overloaded("Too many writes are in flight to this shard");
+  private static final Outcome LEFT_WAITING =
+      new Outcome.Unreachable("It waited behind a write of its subject that got no answer");
 
   private final String name;
   private final StoreKind kind;
@@ -61,6 +63,7 @@ public final class StoreClient {
   private final Duration deadline;
   private final Executor uploads;
   private final int maxValueBytes;
+  private final WriteOrder order = new WriteOrder();
 
   StoreClient(
       String name, StoreKind kind, StoreRoutes routes, ClientOptions options, Executor uploads) {
@@ -101,14 +104,14 @@ public final class StoreClient {
 
   /**
    * Sends a write, first waiting while its shard has too many in flight. Not for use in a callback.
-   * One thread's accepted writes of up to 1 MiB to one subject apply in the order sent.
+   * One thread's accepted writes to one subject apply in the order sent.
    */
   public CompletableFuture<Outcome> write(Write write) throws InterruptedException {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     if (valid(write, outcome::complete)) {
       Shard shard = owner(write.subject());
       shard.budget().acquire(write.bytes());
-      send(shard, new PendingWrite(write, true, outcome::complete));
+      sendInTurn(shard, write, true, outcome::complete);
     }
     return outcome;
   }
@@ -132,7 +135,7 @@ public final class StoreClient {
     }
     Shard shard = owner(write.subject());
     if (shard.budget().tryAcquire(write.bytes())) {
-      send(shard, new PendingWrite(write, urgent, callback));
+      sendInTurn(shard, write, urgent, callback);
     } else {
       callback.accept(NO_ROOM);
     }
@@ -152,6 +155,7 @@ public final class StoreClient {
     if (flaw != null) {
       return new Outcome.Invalid(flaw);
     }
+    order.awaitEarlier(subject);
     try (UploadValue pieces = UploadValue.of(value)) {
       return new Upload(owner(subject).route(), deadline, row, pieces).run();
     }
@@ -222,7 +226,8 @@ public final class StoreClient {
 
   /** How many rows of any generation the store really holds, hidden ones included. */
   public CompletableFuture<Long> count(String subject) {
-    CountRequest request = CountRequest.newBuilder().setSubject(Ids.subject(subject)).build();
+    CountRequest request =
+        CountRequest.newBuilder().setSubject(Ids.subject(subject)).setOnPrimary(true).build();
     return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
   }
 
@@ -243,7 +248,8 @@ public final class StoreClient {
 
   /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */
   public CompletableFuture<List<Long>> countEach(int shard, List<String> subjects) {
-    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), countEachRequest(shard, subjects))
+    CountEachRequest request = countEachRequest(shard, subjects).setOnPrimary(true).build();
+    return call(shards.get(shard), RowsGrpc.getCountEachMethod(), request)
         .thenApply(CountEachReply::getRowsList);
   }
 
@@ -251,7 +257,11 @@ public final class StoreClient {
   public CompletableFuture<List<Long>> countEach(int shard, String node, List<String> subjects) {
     return shards
         .get(shard)
-        .callCopy(node, RowsGrpc.getCountEachMethod(), countEachRequest(shard, subjects), deadline)
+        .callCopy(
+            node,
+            RowsGrpc.getCountEachMethod(),
+            countEachRequest(shard, subjects).build(),
+            deadline)
         .thenApply(CountEachReply::getRowsList);
   }
 
@@ -336,8 +346,31 @@ public final class StoreClient {
     return flaw == null;
   }
 
+  private void sendInTurn(Shard shard, Write write, boolean urgent, Consumer<Outcome> callback) {
+    if (kind != StoreKind.BLOB) {
+      send(shard, new PendingWrite(write, urgent, callback));
+      return;
+    }
+    long dueNanos = System.nanoTime() + deadline.toNanos();
+    order.add(
+        write.subject(),
+        isLarge(write),
+        (stalled, ended) -> {
+          var pending = new PendingWrite(write, urgent, ended.andThen(callback));
+          if (stalled && System.nanoTime() - dueNanos > 0) {
+            PendingWrite.deliver(List.of(pending.ending(LEFT_WAITING)), shard.budget());
+          } else {
+            send(shard, pending);
+          }
+        });
+  }
+
+  private static boolean isLarge(Write write) {
+    return write.value().size() > Limits.VALUE_BYTES;
+  }
+
   private void send(Shard shard, PendingWrite pending) {
-    if (pending.write.value().size() <= Limits.VALUE_BYTES) {
+    if (!isLarge(pending.write)) {
       shard.writes().send(pending);
       return;
     }
@@ -370,10 +403,10 @@ public final class StoreClient {
     return GetRequest.newBuilder().setSubject(Ids.subject(subject)).setKey(Ids.key(key)).build();
   }
 
-  private static CountEachRequest countEachRequest(int shard, List<String> subjects) {
+  private static CountEachRequest.Builder countEachRequest(int shard, List<String> subjects) {
     CountEachRequest.Builder request = CountEachRequest.newBuilder().setShard(shard);
     subjects.forEach(subject -> request.addSubjects(Ids.subject(subject)));
-    return request.build();
+    return request;
   }
 
   private static ScanRequest scanRequest(int shard, String cursor, int limit) {

@@ -89,6 +89,11 @@ class FakeRows extends RowsGrpc.RowsImplBase {
       reject(Rejection.newBuilder().setTurnedAway(TurnedAway.newBuilder().setCause(cause)));
     }
 
+    void stayOut() {
+      TurnedAway.Builder why = TurnedAway.newBuilder().setCause(TurnedAway.Cause.OVERLOADED);
+      reject(Rejection.newBuilder().setTurnedAway(why.setNoPrimary(true)));
+    }
+
     void notPrimary(String hint) {
       TurnedAway.Builder why = TurnedAway.newBuilder().setCause(TurnedAway.Cause.NOT_PRIMARY);
       why.getPrimaryBuilder().setRpc(hint);
@@ -174,7 +179,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   @Override
   public void count(CountRequest request, StreamObserver<CountReply> replies) {
-    answer(replies, CountReply.newBuilder().setRows(writes.size()).build());
+    if (!request.getOnPrimary() || serves()) {
+      answer(replies, CountReply.newBuilder().setRows(writes.size()).build());
+    }
   }
 
   @Override

@@ -17,8 +17,12 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +68,44 @@ class ReadsAndBlobsTest {
   }
 
   @Test
+  void largeAndSmallWritesOfOneSubjectArriveInTheOrderSent() throws Exception {
+    Queue<String> arrived = new ConcurrentLinkedQueue<>();
+    node.script =
+        write -> {
+          arrived.add(write.write().getKey());
+          write.accept();
+        };
+    List<String> sent = new ArrayList<>();
+    for (int mebibytes : List.of(0, 12, 2, 0, 0, 12, 0)) {
+      sent.add("k" + sent.size());
+      ByteString value = ByteString.copyFrom(new byte[mebibytes << 20]);
+      documents.tryWrite(Write.put("s", 1, sent.get(sent.size() - 1), value), outcome -> {});
+    }
+    sent.add("last");
+
+    documents.upload("s", 1, "last", InputStream.nullInputStream());
+
+    assertThat(arrived).containsExactlyElementsOf(sent);
+  }
+
+  @Test
+  void aLargeWriteHoldsUpOnlyItsSubjectAndOnlyUntilTheDeadline() throws Exception {
+    StoreClient impatient =
+        cluster
+            .client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(3)))
+            .store("documents");
+    node.silentUploads = true;
+    var large = impatient.write(Write.put("s", 1, "large", ByteString.copyFrom(random(2 << 20))));
+    var behind = impatient.write(Write.delete("s", 1, "behind"));
+
+    assertThat(impatient.write(Write.delete("other", 1, "beside")).get())
+        .isEqualTo(Outcomes.ACCEPTED);
+    assertThat(large.get()).isInstanceOf(Outcome.Unknown.class);
+    assertThat(behind.get()).isInstanceOf(Outcome.Unreachable.class);
+    assertThat(node.keys()).containsExactly("beside");
+  }
+
+  @Test
   void anUploadThatIsTooLargeOrUnreadableStoresNothing() throws Exception {
     InputStream tooLarge = new ByteArrayInputStream(new byte[Limits.BLOB_BYTES + 1]);
     assertThat(documents.upload("s", 1, "k", tooLarge)).isInstanceOf(Outcome.Invalid.class);
@@ -89,6 +131,13 @@ class ReadsAndBlobsTest {
             .client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)))
             .store("documents");
     assertThat(fresh.upload("s", 1, "k", InputStream.nullInputStream()))
+        .isInstanceOf(Outcome.Unreachable.class);
+  }
+
+  @Test
+  void anOnlyCopyThatStaysOutIsUnreachableAndNotOverloaded() throws Exception {
+    node.script = FakeRows.Received::stayOut;
+    assertThat(documents.write(Write.delete("s", 1, "k")).get())
         .isInstanceOf(Outcome.Unreachable.class);
   }
 

@@ -77,6 +77,17 @@ class TakeoverTest {
   }
 
   @Test
+  void aCountIsNotLeftToAFormerPrimary() throws Exception {
+    StoreClient docs = cluster.connect(FakeCluster.TOKEN, OPTIONS).store("docs");
+    docs.write(put("k")).get();
+    first.refusal = Status.ABORTED;
+    second.refusal = Status.ABORTED;
+
+    assertThat(docs.count("s").get()).as("what the third copy holds").isZero();
+    assertThat(docs.count("s", "docs-0").get()).isOne();
+  }
+
+  @Test
   void unansweredWritesGoToTheNewPrimaryWithTheirIdsAheadOfNewerOnes() throws Exception {
     StoreClient docs = docs(OPTIONS);
     first.script =

@@ -5,7 +5,6 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.GateClosedException;
-import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -119,13 +118,10 @@ public final class ShardCopy implements Store, Closeable {
 
   @Override
   public CompletableFuture<long[]> count(List<String> subjects) {
-    List<Target> everyRow =
-        subjects.stream().map(name -> new Target(name, Long.MAX_VALUE)).toList();
     String loss = role.loss();
     return loss != null
         ? CompletableFuture.failedFuture(out(loss))
-        : role.incarnation()
-            .read(NOW, unlessOut((engine, filter) -> engine.verifier().count(everyRow)));
+        : role.incarnation().read(NOW, unlessOut(Store.counting(subjects)));
   }
 
   /** The barrier that lets a query through may be the one that tells of a write-off. */

@@ -3,6 +3,7 @@ package dev.cenotaph.store;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,13 @@ public interface Store {
 
   /** Each subject's rows of any generation, from the verifier. Any copy answers. */
   CompletableFuture<long[]> count(List<String> subjects);
+
+  /** The same count, as a query that only the primary would {@link #read}. */
+  static Query<long[]> counting(List<String> subjects) {
+    List<Target> everyRow =
+        subjects.stream().map(name -> new Target(name, Long.MAX_VALUE)).toList();
+    return (engine, filter) -> engine.verifier().count(everyRow);
+  }
 
   /**
    * Hands out a queue's jobs, waiting up to {@code wait} if there is none. Cancelling the future

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.TextSearch;
-import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -72,18 +71,13 @@ record Requests(Router router, MeterRegistry meters) {
         (engine, filter) -> ((JobQueue) engine).deadLetters(cursor, rows, filter));
   }
 
-  CompletableFuture<Long> count(String subject) {
-    return countEach(null, List.of(subject)).thenApply(counts -> counts[0]);
+  CompletableFuture<Long> count(String subject, boolean onPrimary) {
+    return countEach(null, List.of(subject), onPrimary).thenApply(counts -> counts[0]);
   }
 
-  /** A count that only the primary answers, since any other copy may be behind, or empty. */
-  Read<Long> preview(String subject) {
-    Store copy = router.bySubject(subject);
-    List<Target> everyRow = List.of(new Target(subject, Long.MAX_VALUE));
-    return new Read<>(copy, (engine, filter) -> engine.verifier().count(everyRow)[0]);
-  }
-
-  CompletableFuture<long[]> countEach(@Nullable Long shard, List<String> subjects) {
+  /** Any copy but the primary may be behind, or empty. */
+  CompletableFuture<long[]> countEach(
+      @Nullable Long shard, List<String> subjects, boolean onPrimary) {
     checkArgument(
         subjects.size() <= Limits.PAGE_ROWS,
         "One call counts at most %s subjects",
@@ -97,14 +91,15 @@ record Requests(Router router, MeterRegistry meters) {
     long[] counts = new long[subjects.size()];
     return CompletableFuture.allOf(
             places.entrySet().stream()
-                .map(each -> countInto(counts, each.getKey(), each.getValue(), subjects))
+                .map(each -> countInto(counts, each.getKey(), each.getValue(), subjects, onPrimary))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(all -> counts);
   }
 
   private static CompletableFuture<Void> countInto(
-      long[] counts, Store copy, List<Integer> places, List<String> subjects) {
-    return copy.count(places.stream().map(subjects::get).toList())
+      long[] counts, Store copy, List<Integer> places, List<String> subjects, boolean onPrimary) {
+    List<String> own = places.stream().map(subjects::get).toList();
+    return (onPrimary ? copy.read(Store.counting(own)) : copy.count(own))
         .thenAccept(
             found -> {
               for (int i = 0; i < found.length; i++) {

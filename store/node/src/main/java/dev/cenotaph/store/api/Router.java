@@ -90,7 +90,7 @@ record Router(NodeCopies node) {
     }
     int shard = shardOf(subject);
     if (!node.replicated() && node.copy(shard) != null) {
-      return why.toBuilder().setCause(TurnedAway.Cause.OVERLOADED).build();
+      return why.toBuilder().setCause(TurnedAway.Cause.OVERLOADED).setNoPrimary(true).build();
     }
     NodeSpec primary = node.primaryOf(shard);
     if (primary == null) {

@@ -118,8 +118,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
         client,
         reads.atGate(
             CallCosts.claim(),
-            () ->
-                request.getPreview() ? requests.preview(subject).start() : requests.count(subject)),
+            () -> requests.count(subject, request.getOnPrimary() || request.getPreview())),
         rows -> CountReply.newBuilder().setRows(rows).build());
   }
 
@@ -132,7 +131,9 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             CallCosts.claim(),
             () ->
                 requests.countEach(
-                    shard(request.hasShard(), request.getShard()), request.getSubjectsList())),
+                    shard(request.hasShard(), request.getShard()),
+                    request.getSubjectsList(),
+                    request.getOnPrimary())),
         rows -> CountEachReply.newBuilder().addAllRows(Longs.asList(rows)).build());
   }
 

@@ -115,7 +115,7 @@ final class StoreRoutes {
     String subject = call.pathParam("subject");
     AsyncReply.answer(
         call,
-        reads.atGate(Exchange.of(call).memory(), () -> requests.count(subject)),
+        reads.atGate(Exchange.of(call).memory(), () -> requests.count(subject, false)),
         count -> {
           Routes.recheck(call);
           Bodies.write(call, Map.of("rows", count));

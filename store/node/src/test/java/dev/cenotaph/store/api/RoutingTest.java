@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CountEachRequest;
+import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Rejection;
@@ -79,6 +80,20 @@ class RoutingTest {
   }
 
   @Test
+  void aFollowerLeavesACountThatIsForThePrimaryToThat() throws Exception {
+    start(QUEUE);
+    node.copy(3).leads = false;
+    var one = CountRequest.newBuilder().setSubject(of(3));
+    var each = CountEachRequest.newBuilder().addSubjects(of(3)).setOnPrimary(true);
+
+    assertThat(rpc.count(one.build()).getRows()).isZero();
+    assertThatThrownBy(() -> rpc.count(one.setOnPrimary(true).build()))
+        .hasMessageContainingAll("ABORTED", "other:2");
+    assertThatThrownBy(() -> rpc.countEach(each.build()))
+        .hasMessageContainingAll("ABORTED", "other:2");
+  }
+
+  @Test
   void aStreamThatWasTurnedAwayStaysSoThoughTheCopyComesToLead() throws Exception {
     start(QUEUE);
     node.copy(2).leads = false;
@@ -102,6 +117,16 @@ class RoutingTest {
     assertThat(causeOf(stream, batch(0))).isNull();
     assertThat(causeOf(stream, named(1))).isEqualTo(Cause.WRONG_SHARD);
     assertThat(json(put(1), 421).get("primary").asText()).isEqualTo("http://other:1");
+  }
+
+  @Test
+  void anOnlyCopyThatStaysOutDoesNotBlameItsLoad() throws Exception {
+    start(new StoreSpec("s", StoreKind.QUEUE, 4, null));
+    node.store.leads = false;
+    var stream = rpc.write();
+    stream.write(named(0).build());
+
+    assertThat(stream.read().getRejections(0).getTurnedAway().getNoPrimary()).isTrue();
   }
 
   @Test
