@@ -1,11 +1,14 @@
 package dev.cenotaph.engines;
 
+import com.google.common.io.ByteStreams;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +46,22 @@ public interface RowEngine extends Closeable {
    * crashed. It may share files that never change with the original, as hard links.
    */
   void snapshot(Path folder) throws IOException;
+
+  /** Reads all that is stored, and throws if any of it is damaged. Nothing else may be running. */
+  default void check() throws IOException {
+    String cursor = "";
+    do {
+      Page page = scan(cursor, Limits.PAGE_ROWS, subject -> 0);
+      for (StoredRow row : page.rows()) {
+        if (row.value() instanceof Value.InFile large) {
+          try (InputStream bytes = large.open()) {
+            ByteStreams.exhaust(bytes);
+          }
+        }
+      }
+      cursor = page.next();
+    } while (!cursor.isEmpty());
+  }
 
   Verifier verifier();
 

@@ -4,12 +4,15 @@ import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.readAll;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.contract.CustodyContract;
 import dev.cenotaph.participant.contract.CustodyFixture;
@@ -60,6 +63,31 @@ public abstract class RowEngineContract extends CustodyContract {
     } finally {
       store.close();
     }
+  }
+
+  @Test
+  final void aSnapshotWithADamagedFileOfRowsFailsItsCheck(@TempDir Path folder) throws IOException {
+    Path backup = folder.resolve("backup");
+    String text = "qZ7xW3kV9pJ2mR8tY5bN";
+    try (RowEngine engine = open(folder.resolve("live"))) {
+      engine.apply(List.of(put(1, "ann", 1, "a", "first"), put(2, "bob", 1, "b", text)));
+      engine.snapshot(backup);
+    }
+    Io.Action check =
+        () -> {
+          try (RowEngine engine = open(backup)) {
+            engine.check();
+          }
+        };
+    check.run();
+
+    for (Path file : FileTrees.walk(backup)) {
+      String bytes = Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1) : "";
+      if (bytes.contains(text)) {
+        Files.writeString(file, bytes.replace(text, "r" + text.substring(1)), ISO_8859_1);
+      }
+    }
+    assertThatThrownBy(check::run).isInstanceOf(IOException.class);
   }
 
   @Test

@@ -71,8 +71,19 @@ public final class Restore {
         }
       }
       checkState(!steps.isEmpty(), "%s has no backup", config.name());
-      for (Step step : steps) {
-        step.prepare(store, setAside);
+      try {
+        // Every copy comes first, because taking a backup prunes one that has expired.
+        for (Step step : steps) {
+          step.copyIn(store);
+        }
+        for (Step step : steps) {
+          step.keepData(store, setAside);
+        }
+      } catch (IllegalStateException e) {
+        for (Step step : steps) {
+          step.data().tidy();
+        }
+        throw e;
       }
       Path spool = Layout.of(config).auditSpool();
       LiveSpool.leave(config, spool, LiveSpool.action(NodeAction.Kind.RESTORE, by));
@@ -103,16 +114,23 @@ public final class Restore {
   }
 
   private record Step(DataFolder data, Backups backups, Backup newest, boolean keepsData) {
-    /** The copy comes first, because taking a backup prunes one that has expired. */
-    void prepare(StoreSpec store, Consumer<Path> setAside) throws IOException {
+    void copyIn(StoreSpec store) throws IOException {
       data.copyIn(newest);
+      String damage = data.damageInIncoming(store.kind());
+      checkState(
+          damage == null,
+          "Nothing was restored, because the backup %s is damaged: %s. Move it away, and restore an older one or start the node as it is",
+          newest.folder(),
+          damage);
+    }
+
+    void keepData(StoreSpec store, Consumer<Path> setAside) {
       if (!keepsData) {
         return;
       }
       try (var engine = JournaledEngine.open(data.current(), Engines.of(store.kind()))) {
         setAside.accept(backups.takeAside(engine, engine.marker()).folder());
       } catch (IOException | UncheckedIOException e) {
-        data.tidy();
         throw new IllegalStateException(
             ("Nothing was restored, because no primary shows that it has the rows in %s, and they cannot be set aside: %s."
                     + " Start the primary, or move that folder away, and restore again")

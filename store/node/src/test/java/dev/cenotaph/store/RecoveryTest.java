@@ -106,6 +106,22 @@ class RecoveryTest {
   }
 
   @Test
+  void restoreKeepsDataThatADamagedBackupWouldReplace() throws Exception {
+    node = new TestNode(dir, StoreKind.APPEND_LOG);
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 5);
+    node.store().backup().get();
+    node.close();
+    TestNode.damage(node.layout().backups(), "0000300003");
+
+    assertThatThrownBy(() -> Restore.newest(node.config()))
+        .hasMessageContainingAll("Nothing was restored", "is damaged");
+
+    node.serve(NO_TRIMMING);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
   void theLogStaysBoundedAndAFolderOlderThanItsStartReseeds() throws Exception {
     node.serve(EAGER_TRIMMING);
     node.put("ann", 0, 1);

@@ -83,6 +83,14 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   @Override
+  public void check() throws IOException {
+    RowEngine.super.check();
+    for (Segment segment : segments.all()) {
+      segment.checkIndexes();
+    }
+  }
+
+  @Override
   public Verifier verifier() {
     return targets -> segments.reading(() -> new LogVerifier(segments).count(targets));
   }

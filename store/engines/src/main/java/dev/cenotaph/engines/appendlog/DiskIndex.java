@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The index of a sealed segment, in a file that never changes.
@@ -138,16 +139,28 @@ final class DiskIndex implements Index, Closeable {
 
   @Override
   public List<Run> runs(long hash) throws IOException {
-    if (!mayHold(hash)) {
-      return List.of();
+    return mayHold(hash)
+        ? runsIn(HashFilter.spread(hash, bucketStarts.limit() - 1), found -> found == hash)
+        : List.of();
+  }
+
+  void check() throws IOException {
+    for (int bucket = 0; bucket < bucketStarts.limit() - 1; bucket++) {
+      for (Run run : runsIn(bucket, any -> true)) {
+        for (int i = 0; i < run.size(); i += BLOCK_PLACES) {
+          run.place(i);
+        }
+      }
     }
-    int bucket = HashFilter.spread(hash, bucketStarts.limit() - 1);
+  }
+
+  private List<Run> runsIn(int bucket, LongPredicate hashes) throws IOException {
     long start = bucketStarts.get(bucket);
     LongBuffer entries = readChecked(start, (int) (bucketStarts.get(bucket + 1) - start));
     List<Run> found = new ArrayList<>(1);
     for (int at = 0; at < entries.limit(); ) {
       int size = (int) entries.get(at + 1);
-      if (entries.get(at) == hash) {
+      if (hashes.test(entries.get(at))) {
         found.add(
             size <= SHORT_RUN
                 ? new ShortRun(entries.slice(at + 2, size))

@@ -94,6 +94,12 @@ final class DiskKeyIndex implements KeyIndex, Closeable {
     }
   }
 
+  void check() throws IOException {
+    for (int number = 0; number < lastHashes.length; number++) {
+      readBlock(number);
+    }
+  }
+
   @Override
   public void close() throws IOException {
     file.close();

@@ -199,6 +199,16 @@ final class Segment implements Closeable {
     file.channel().force(false);
   }
 
+  /** Throws if an index on disk is damaged. */
+  void checkIndexes() throws IOException {
+    if (index instanceof DiskIndex sealed) {
+      sealed.check();
+    }
+    if (keys instanceof DiskKeyIndex sealed) {
+      sealed.check();
+    }
+  }
+
   boolean mayHold(long subjectHash) {
     return !(index instanceof DiskIndex sealed) || sealed.mayHold(subjectHash);
   }

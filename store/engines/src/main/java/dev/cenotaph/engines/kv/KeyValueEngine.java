@@ -76,6 +76,11 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
+  public void check() throws IOException {
+    rocks.check();
+  }
+
+  @Override
   public Verifier verifier() {
     Verifier stored = new KeyValueVerifier(rocks, rows);
     return targets -> reading(subjectsOf(targets), () -> stored.count(targets));

@@ -122,6 +122,15 @@ public final class Rocks implements AutoCloseable {
         });
   }
 
+  /** Reads every table file, and throws if one is damaged. */
+  public void check() throws IOException {
+    call(
+        () -> {
+          db.verifyChecksum();
+          return true;
+        });
+  }
+
   /** Flushes, and hard-links the table files into a new folder. */
   public void snapshot(Path folder) throws IOException {
     Path parent = Objects.requireNonNull(folder.toAbsolutePath().getParent());

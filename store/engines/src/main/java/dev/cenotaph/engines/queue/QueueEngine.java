@@ -110,6 +110,11 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
+  public void check() throws IOException {
+    rocks.check();
+  }
+
+  @Override
   public Verifier verifier() {
     return new QueueVerifier(rocks, tables);
   }

@@ -16,6 +16,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
@@ -135,6 +136,18 @@ final class LuceneIndex implements Closeable {
       writer.commit();
     } catch (IOException e) {
       Fatal.halt("Cannot commit the text index", e);
+    }
+  }
+
+  /** Reads every segment, and throws if one is damaged. */
+  void check() throws IOException {
+    DirectoryReader reader = acquire();
+    try {
+      for (LeafReaderContext segment : reader.leaves()) {
+        segment.reader().checkIntegrity();
+      }
+    } finally {
+      reader.decRef();
     }
   }
 

@@ -69,6 +69,12 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
+  public void check() throws IOException {
+    rows.check();
+    index.check();
+  }
+
+  @Override
   public Verifier verifier() {
     return targets -> {
       long[] counts = rows.verifier().count(targets);

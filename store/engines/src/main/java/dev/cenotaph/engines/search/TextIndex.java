@@ -185,6 +185,10 @@ final class TextIndex implements Closeable {
     index.commit();
   }
 
+  void check() throws IOException {
+    index.check();
+  }
+
   void snapshot(Path folder) throws IOException {
     commit();
     index.snapshot(folder);

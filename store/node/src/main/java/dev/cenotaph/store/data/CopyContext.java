@@ -8,9 +8,11 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.replication.Replayer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one copy keeps for as long as its node's process runs, whatever becomes of its data folder.
@@ -35,6 +37,25 @@ public record CopyContext(
     LongConsumer logSyncNanos) {
   public DataFolder data() {
     return new DataFolder(layout.data());
+  }
+
+  /**
+   * Sets closed data aside if the fetched backup that is to replace it is damaged, since it may
+   * hold the last sound copy of some rows. To refuse the backup would keep the copy out for good.
+   */
+  public void setAsideUnlessIncomingIsSound() throws IOException {
+    String damage =
+        data().marker().offset() == 0 ? null : data().damageInIncoming(identity.store().kind());
+    if (damage != null) {
+      try (JournaledEngine engine = openEngine()) {
+        Path aside = backups.takeAside(engine, engine.marker()).folder();
+        LoggerFactory.getLogger(CopyContext.class)
+            .error(
+                "The primary has sent a damaged backup: {}. This copy's rows are kept in {}",
+                damage,
+                aside);
+      }
+    }
   }
 
   public JournaledEngine openEngine() throws IOException {

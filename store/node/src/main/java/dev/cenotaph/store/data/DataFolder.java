@@ -11,6 +11,8 @@ import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -68,6 +70,16 @@ public record DataFolder(Path root) {
   /** The marker of what is ready for {@link #swapIn}. */
   public LogMarker incomingMarker() throws IOException {
     return JournaledEngine.markerOf(incoming());
+  }
+
+  /** Reads all that is ready for {@link #swapIn}, and says how it is damaged, if it is. */
+  public @Nullable String damageInIncoming(StoreKind kind) {
+    try (JournaledEngine engine = JournaledEngine.open(incoming(), Engines.of(kind))) {
+      engine.rows().check();
+      return null;
+    } catch (IOException | RuntimeException e) {
+      return Objects.requireNonNullElse(e.getMessage(), e.toString());
+    }
   }
 
   /** Gives what is ready for {@link #swapIn} another marker, and makes all of it durable. */

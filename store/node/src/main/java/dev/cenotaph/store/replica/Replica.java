@@ -51,6 +51,7 @@ public final class Replica implements NodeRole {
   private void swapInSeed() {
     try {
       current.close();
+      context.setAsideUnlessIncomingIsSound();
       context.data().swapIn();
       current = new ReplicaIncarnation(context, served);
     } catch (IOException | RuntimeException e) {

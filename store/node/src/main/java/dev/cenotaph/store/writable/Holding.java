@@ -58,6 +58,11 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
         || (lineage.includes(reaches) && lineage.through(reaches.offset()).includesRecordsOf(copy));
   }
 
+  /** Whether it has reached past a copy that ends at this marker, but by another way. */
+  boolean hasGoneOnWithout(LogMarker copy) {
+    return reaches.offset() > copy.offset() && lineage.includes(reaches) && !contains(copy);
+  }
+
   /** A repair that was cut short has left the marker far beyond that, in an epoch with no log. */
   long lastRecord() {
     long end = reaches.offset();

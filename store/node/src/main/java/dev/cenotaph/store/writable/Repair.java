@@ -42,6 +42,7 @@ final class Repair {
   private final List<String> absent = new ArrayList<>();
   private final Holding own;
   private final Holding best;
+  private final boolean bestIsDamaged;
 
   /**
    * Chooses the copy, and fetches it if it is a replica's.
@@ -60,7 +61,22 @@ final class Repair {
     hearOtherCopies(options, primary.log().loss() == null);
     if (!best.node().equals(own.node())) {
       fetch(survivors);
+    } else if (best.backup() != null) {
+      data.copyIn(best.backup());
     }
+    bestIsDamaged = !best.equals(own) && isDamaged(options.from());
+  }
+
+  /** A damaged copy may still be the best there is, but only an operator can choose it. */
+  private boolean isDamaged(@Nullable String from) throws IOException {
+    String damage = data.damageInIncoming(context.identity().store().kind());
+    if (damage != null && from == null) {
+      data.tidy();
+      throw new IllegalStateException(
+          "The copy that goes furthest, %s, is damaged, so nothing has changed: %s. Choose a copy with --from NODE. If that is the damaged one, this node's data is set aside"
+              .formatted(best.backup() == null ? best.node() : best.backup().folder(), damage));
+    }
+    return damage != null;
   }
 
   /** Adds the replicas' copies to the sources. */
@@ -157,10 +173,7 @@ final class Repair {
     Lineage lineage = lineageOfBest();
     String setAside = null;
     if (!best.equals(own)) {
-      if (best.backup() != null) {
-        data.copyIn(best.backup());
-      }
-      if (isGivenUp(own.reaches(), lineage)) {
+      if (isGivenUp(own.reaches(), lineage) || (bestIsDamaged && own.reaches().offset() > 0)) {
         try (JournaledEngine engine = context.openEngine()) {
           engine.checkpoint(own.reaches());
           setAside = context.backups().takeAside(engine, own.reaches()).folder().toString();

@@ -1,5 +1,7 @@
 package dev.cenotaph.store.writable;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -11,6 +13,7 @@ import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for proof that a stopped copy's data folder holds nothing that a restore would lose. */
@@ -38,7 +41,12 @@ public record RestoreCheck(NodeConfig config, int shard, Backup backup) {
     }
   }
 
-  /** Whether the backup or a copy of the primary has all of a replica's rows. It asks those. */
+  /**
+   * Whether the backup or a copy of the primary has all of a replica's rows. It asks those.
+   *
+   * @throws IllegalStateException if the primary has gone on without some of them. The restored
+   *     replica would follow it, and so give them up.
+   */
   public boolean isHeldElsewhere(String primaryStore) {
     LogMarker held = held();
     var own = new Holding(config.name(), backup, backup.marker(), data().lineage());
@@ -46,10 +54,20 @@ public record RestoreCheck(NodeConfig config, int shard, Backup backup) {
       return true;
     }
     StoreSpec store = config.cluster().store(primaryStore);
-    return store.nodesOf(shard).stream()
-        .map(number -> config.cluster().node(store.nodeName(number)))
-        .flatMap(node -> OtherCopies.ask(config, shard, node).stream())
-        .anyMatch(copy -> copy.contains(held == null ? backup.marker() : held));
+    List<Holding> copies =
+        store.nodesOf(shard).stream()
+            .map(number -> config.cluster().node(store.nodeName(number)))
+            .flatMap(node -> OtherCopies.ask(config, shard, node).stream())
+            .toList();
+    LogMarker rows = held == null ? backup.marker() : held;
+    if (copies.stream().anyMatch(copy -> copy.contains(rows))) {
+      return true;
+    }
+    checkState(
+        held == null || copies.stream().noneMatch(copy -> copy.hasGoneOnWithout(rows)),
+        "Nothing was restored, because %s holds rows that its primary has gone on without. Start it as it is, and copy them out or run \"cenotaph accept-loss\" on it",
+        config.name());
+    return false;
   }
 
   /** Null if the data's checkpoint cannot be read, and no engine can then open it. */

@@ -25,6 +25,7 @@ public final class SeedSwap {
 
   static void carryOut(CopyContext context, Lineage primary, CopyLog old) throws IOException {
     CopyFiles.setAsideGivenUp(context, primary);
+    context.setAsideUnlessIncomingIsSound();
     long end = context.data().incomingMarker().offset();
     Lineage lineage = primary.until(end);
     var start = new LogMarker(lineage.newest().epochId(), end);

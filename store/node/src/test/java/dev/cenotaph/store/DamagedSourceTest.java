@@ -1,0 +1,102 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.EAGER_TRIMMING;
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.delete;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.Backup;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A primary and its replica both hold five rows, and one is then to be replaced by the other. */
+class DamagedSourceTest {
+  private static final String IN_THIRD_ROW = "0000300003";
+
+  @TempDir Path dir;
+  private TestNode primary;
+  private TestNode replica;
+
+  @BeforeEach
+  void start() throws Exception {
+    primary = new TestNode(dir, StoreKind.BLOB);
+    primary.replicas = List.of("near");
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 0, 5);
+    replica = primary.replica("near");
+    replica.serve(NO_TRIMMING);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    replica.close();
+    primary.close();
+  }
+
+  @Test
+  void aRepairPassesOverADamagedReplicaAtTheOperatorsWord() throws Exception {
+    loseTheLogWithADamagedReplicaAhead();
+    assertThatThrownBy(() -> primary.repair(RepairOptions.NONE))
+        .hasMessageContaining("near-0, is damaged");
+
+    primary.close();
+    primary.repair(new RepairOptions("main-0", List.of()));
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aRepairFromADamagedReplicaSetsTheSoundDataAside() throws Exception {
+    loseTheLogWithADamagedReplicaAhead();
+    assertThat(primary.repair(new RepairOptions("near-0", List.of())).setAside()).isNotNull();
+  }
+
+  @Test
+  void aReplicaThatIsSentADamagedBackupSetsItsDataAside() throws Exception {
+    replica.close();
+    primary.close();
+    TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
+    primary.serve(EAGER_TRIMMING);
+    primary.put("bob", 10, 200);
+    until(() -> primary.store().status().logStartOffset() > 5);
+
+    replica.serve(NO_TRIMMING);
+    replica.close();
+
+    assertThat(replica.backups().all()).map(Backup::marker).anyMatch(kept -> kept.offset() == 5);
+  }
+
+  @Test
+  void aRestoreDoesNotGiveUpRowsThatThePrimaryHasGoneOnWithout() throws Exception {
+    replica.store().backup().get();
+    primary.put("ann", 5, 6);
+    replica.awaitCaughtUpWith(primary);
+    replica.close();
+    primary.loseDisk();
+    primary.repair(new RepairOptions(null, List.of("near-0")));
+
+    assertThatThrownBy(() -> Restore.newest(replica.config()))
+        .hasMessageContaining("has gone on without");
+  }
+
+  private void loseTheLogWithADamagedReplicaAhead() throws Exception {
+    primary.close();
+    TestNode.copy(primary.layout().data(), dir.resolve("old"));
+    primary.serve(NO_TRIMMING);
+    primary.put("bob", 10, 11);
+    replica.awaitCaughtUpWith(primary);
+    replica.close();
+    primary.close();
+    TestNode.copy(dir.resolve("old"), primary.layout().data());
+    delete(primary.layout().writes());
+    TestNode.damage(replica.layout().data(), IN_THIRD_ROW);
+    replica.start(NO_TRIMMING);
+  }
+}
