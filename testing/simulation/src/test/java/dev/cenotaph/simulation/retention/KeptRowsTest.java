@@ -1,9 +1,9 @@
 package dev.cenotaph.simulation.retention;
 
-import dev.cenotaph.participant.saga.ProgressMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.protocol.v1.CoveredTable;
 import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.SubjectChange;
@@ -55,7 +55,8 @@ class KeptRowsTest extends Scenario {
     assertThat(books.sweeps).isEqualTo(sweeps);
     assertThat(bank.serving()).isTrue();
     assertThat(bank.status().exceptions()).isZero();
-    assertThat(ProgressMark.withoutAny(books.data.progress).toMessage().getBoundsList()).containsExactly(1L, 6000L);
+    assertThat(ProgressMark.withoutAny(books.data.progress).toMessage().getBoundsList())
+        .containsExactly(1L, 6000L);
     assertThat(retainedCount()).isEqualTo(3000);
     pass(220);
     assertThat(retainedCount()).isZero();
