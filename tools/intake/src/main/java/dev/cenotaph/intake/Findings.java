@@ -19,6 +19,9 @@ final class Findings {
   private static final int REMARKS_KEPT = 1000;
   private static final int CHARS_QUOTED = 60;
 
+  /** More rows of words than this are no headers, but how the ids look. */
+  private static final int MOST_HEADERS = 3;
+
   /**
    * The form ="text", which tells a spreadsheet that a cell is text. An id in this form is taken
    * without question.
@@ -33,6 +36,9 @@ final class Findings {
   /** The ids that were not marked as text, and so are also checked as a whole list. */
   private final List<String> plain = new ArrayList<>();
 
+  /** The first few ids whose whole rows are words, as a header is. */
+  private final List<Entry> amongWords = new ArrayList<>();
+
   private int lastPlainLine;
   private boolean titleLikeId;
   private int flawCount;
@@ -46,6 +52,14 @@ final class Findings {
     if (!takeLiteral(line, cell)) {
       SuspectIds.about(cell)
           .ifPresentOrElse(doubt -> doubt(line, cell, doubt), () -> takePlain(line, cell));
+    }
+  }
+
+  /** A cell in a row that has no digit. */
+  void amongWords(int line, String cell) {
+    cell(line, cell);
+    if (lastPlainLine == line && amongWords.size() <= MOST_HEADERS) {
+      amongWords.add(entries.get(entries.size() - 1));
     }
   }
 
@@ -104,7 +118,11 @@ final class Findings {
     for (String id : SuspectIds.rounded(plain)) {
       doubt(lineOf(id), id, "may have lost every digit after the 15th in a spreadsheet");
     }
-    if (!plain.isEmpty()
+    if (flawCount == 0) {
+      doubtOddOnesOut();
+    }
+    if (flawCount == 0
+        && !plain.isEmpty()
         && lastPlainLine == entries.get(entries.size() - 1).line()
         && SuspectIds.endsInTotal(Lists.transform(entries, Entry::subject))) {
       doubt(
@@ -124,6 +142,23 @@ final class Findings {
     notes.sort(Comparator.comparingInt(Remark::line));
     flaws.sort(Comparator.comparingInt(Remark::line));
     return new SubjectFile(flawCount == 0 ? entries : List.of(), notes, flaws, flawCount);
+  }
+
+  /** It compares each id with the rest, so it means something only if all of them were read. */
+  private void doubtOddOnesOut() {
+    for (String id : SuspectIds.counts(plain)) {
+      doubt(lineOf(id), id, "is unlike the other ids, and may count them");
+    }
+    long idLike = plain.stream().filter(SuspectIds::isIdLike).count();
+    int words = amongWords.size();
+    if (words <= MOST_HEADERS && idLike > 2L * words && idLike + words == plain.size()) {
+      for (Entry row : amongWords) {
+        doubt(
+            row.line(),
+            row.subject(),
+            "is unlike the other ids, and its row may be a second header");
+      }
+    }
   }
 
   private void doubt(int line, String id, String doubt) {

@@ -83,6 +83,7 @@ record Header(int line, char delimiter, List<String> names, @Nullable String cho
   }
 
   boolean isRepeatedBy(List<String> cells) {
-    return Cells.unwrap(String.join("\0", cells)).equalsIgnoreCase(String.join("\0", names));
+    return cells.size() == names.size()
+        && Cells.unwrap(String.join("\0", cells)).equalsIgnoreCase(String.join("\0", names));
   }
 }

@@ -2,12 +2,14 @@ package dev.cenotaph.intake;
 
 import static dev.cenotaph.intake.Findings.quote;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.cenotaph.intake.Rows.Row;
 import dev.cenotaph.protocol.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,28 @@ final class LayoutReader {
   private static final String UNPAIRED = "the quotes that start here do not pair up";
 
   private static final int NAMES_QUOTED = 10;
+
+  /** All that is kept of a row above the header, of which there may be a whole file. */
+  private record Above(int line, String id, int cells) {}
+
+  /** What each row is judged by. It is worked out once, since a header may be very wide. */
+  private record Table(
+      Header header,
+      int idColumn,
+      int stateColumn,
+      int markColumn,
+      boolean mayHaveTitles,
+      Set<String> names) {
+    Table(Header header) {
+      this(
+          header,
+          header.idColumn(),
+          header.column("state"),
+          header.column(SafeCsv.MARK_COLUMN),
+          header.mayNameTitles(),
+          header.names().stream().map(Ascii::toLowerCase).collect(Collectors.toSet()));
+    }
+  }
 
   private final List<String> lines;
   private final String text;
@@ -51,13 +75,21 @@ final class LayoutReader {
 
   private void readWith(Header header) {
     Rows rows = new Rows(text, header.delimiter());
-    List<Row> above = new ArrayList<>();
+    int idColumn = header.idColumn();
+    List<Above> above = new ArrayList<>();
     while (rows.line() < header.line()) {
-      rows.next().filter(row -> !blank(row)).ifPresent(above::add);
+      rows.next().filter(row -> !blank(row)).ifPresent(row -> above.add(above(row, idColumn)));
     }
     rows.next();
     readBelow(header, rows);
     above.forEach(row -> readAbove(header, row));
+  }
+
+  /** A lone cell may be an id wherever it is, since a plain list has no columns. */
+  private static Above above(Row row, int idColumn) {
+    List<String> filled = row.cells().stream().filter(cell -> !cell.isEmpty()).limit(2).toList();
+    String id = filled.size() == 1 ? filled.get(0) : cell(row.cells(), idColumn);
+    return new Above(row.line(), id, row.cells().size());
   }
 
   private void readBelow(Header header, Rows rows) {
@@ -78,7 +110,7 @@ final class LayoutReader {
         found.note(
             header.line(), "only the column %s is used, not %s".formatted(name, quoteAll(others)));
       }
-      readTable(header, rows);
+      readTable(new Table(header), rows);
     }
   }
 
@@ -94,9 +126,9 @@ final class LayoutReader {
    * Sorting a sheet or joining two files leaves ids above the header. So a valid id there is a
    * title only if it is a capitalised word, and the rows below look different.
    */
-  private void readAbove(Header header, Row row) {
-    String id = cell(row.cells(), header.idColumn());
-    boolean unlikeRows = row.cells().size() < header.names().size() || !found.hasTitleLikeId();
+  private void readAbove(Header header, Above row) {
+    String id = row.id();
+    boolean unlikeRows = row.cells() < header.names().size() || !found.hasTitleLikeId();
     if (Ids.flaw(id) != null
         || id.endsWith(":")
         || id.startsWith("sep=")
@@ -146,10 +178,10 @@ final class LayoutReader {
     }
   }
 
-  private void readTable(Header header, Rows rows) {
+  private void readTable(Table table, Rows rows) {
     for (Optional<Row> row = rows.next(); row.isPresent(); row = rows.next()) {
       if (!blank(row.get())) {
-        readRow(header, row.get().line(), row.get().cells());
+        readRow(table, row.get().line(), row.get().cells());
       }
     }
     if (rows.broken()) {
@@ -161,9 +193,10 @@ final class LayoutReader {
     return row.cells().stream().allMatch(Cells::blank);
   }
 
-  private void readRow(Header header, int n, List<String> cells) {
+  private void readRow(Table table, int n, List<String> cells) {
+    Header header = table.header();
     int width = header.names().size();
-    String id = cell(cells, header.idColumn());
+    String id = cell(cells, table.idColumn());
     String label = cells.stream().filter(cell -> !cell.isEmpty()).findFirst().orElse("");
     if (header.isRepeatedBy(cells)) {
       found.note(n, "skipped as a repeat of the header");
@@ -176,34 +209,38 @@ final class LayoutReader {
               .formatted(cells.size(), width));
     } else if (id.isEmpty()) {
       found.flaw(n, "the subject cell is empty; enter the id or delete the line");
-    } else if (cells.size() < width && SuspectIds.isIdLike(cell(cells, header.idColumn() - 1))) {
+    } else if (cells.size() < width && SuspectIds.isIdLike(cell(cells, table.idColumn() - 1))) {
       // Programs leave out empty cells at the end, but here the missing one may be to the left.
       found.flaw(
           n,
           "%d cells under a header of %d, so the id may have moved; add the missing cells"
               .formatted(cells.size(), width));
-    } else if (header.ours()) {
-      readOurRow(n, id, cell(cells, header.column("state")));
-    } else if (cells.stream().anyMatch(header::namesIds)) {
+    } else if (!label.equals(id) && SuspectIds.labelsTotal(label, id)) {
+      found.doubtful(n, id, "may be a total, since its row starts with " + quote(label));
+    } else if (table.markColumn() >= 0) {
+      readOurRow(n, id, cell(cells, table.stateColumn()), cell(cells, table.markColumn()));
+    } else if (cells.stream().anyMatch(header::namesIds)
+        || table.names().contains(Ascii.toLowerCase(id))) {
       found.flaw(n, "this looks like a second, different header; give each table its own file");
     } else if (cells.size() < width && Cells.DELIMITER.matchesAnyOf(id)) {
       found.flaw(n, quote(id) + " seems to use another delimiter than the header");
-    } else if (header.mayNameTitles() && SuspectIds.isTitle(id) && SuspectIds.about(id).isEmpty()) {
+    } else if (table.mayHaveTitles() && SuspectIds.isTitle(id) && SuspectIds.about(id).isEmpty()) {
       found.flaw(
           n, quote(id) + " looks like the title of a message; " + SuspectIds.NAME_THE_COLUMN);
-    } else if (!label.equals(id) && SuspectIds.labelsTotal(label)) {
-      found.doubtful(n, id, "may be a total, since its row starts with " + quote(label));
+    } else if (cells.size() > 1 && cells.stream().noneMatch(SuspectIds::isIdLike)) {
+      found.amongWords(n, id);
     } else {
       found.cell(n, id);
     }
   }
 
-  private void readOurRow(int n, String cell, String state) {
+  private void readOurRow(int n, String cell, String state, String erasureId) {
     String id = SafeCsv.unguard(cell);
     if (state.equalsIgnoreCase("cancelled")) {
       found.flaw(
           n, "the request for " + quote(id) + " was cancelled; delete the line or clear its state");
-    } else if (cell.startsWith("'")) {
+    } else if (cell.startsWith("'")
+        || (SuspectIds.isSmallNumber(id) && SuspectIds.isIdLike(erasureId))) {
       found.exactly(n, id);
     } else {
       found.cell(n, id);

@@ -1,9 +1,14 @@
 package dev.cenotaph.intake;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.primitives.Longs;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Spots text that is a valid id, but in a file is more likely to be something else. */
@@ -23,11 +28,18 @@ final class SuspectIds {
   private static final Pattern ROUNDED = Pattern.compile("\\d{15}0+");
   private static final Pattern WORD = Pattern.compile("[A-Za-z][^\\d@]*");
   private static final Pattern TITLE = Pattern.compile("[A-Z][A-Za-z:.!?-]+");
-  private static final Pattern TOTAL =
-      Pattern.compile(
-          "(?iu)(.* )?((grand|sub)[ _-]?)?(total(s|e| général)?|totaal|sum(me|a|ma)?|somme|count"
-              + "|average|anzahl|gesamt|(gesamt)?ergebnis|razem|итого?|合計|集計|[合总]计|汇总)"
-              + "( ?:| ?\\(.*\\))?");
+  private static final Pattern COUNT = Pattern.compile("[1-9]\\d{0,8}");
+  private static final String TOTAL_WORD =
+      "(?iu)(.* )?((grand|sub)[ _-]?)?(total(s|e| général)?|totaal|sum(me|a|ma)?|somme|count"
+          + "|average|anzahl|gesamt|(gesamt)?ergebnis|razem|итого?|合計|集計|[合总]计|汇总)";
+  private static final Pattern ENDS_IN_TOTAL = Pattern.compile(TOTAL_WORD + "( ?:| ?\\(.*\\))?");
+  private static final Pattern HAS_TOTAL = Pattern.compile(TOTAL_WORD + "[ :].*");
+
+  /** A label is short, and a long cell would be slow to match. */
+  private static final int LABEL_CHARS = 100;
+
+  /** A count is unlike the ids if every one of them is this many times larger. */
+  private static final int FAR_LARGER = 100;
 
   private record Rule(Pattern pattern, String doubt) {
     Rule(String regex, String doubt) {
@@ -87,8 +99,29 @@ final class SuspectIds {
     return numbers.stream().allMatch(ROUNDED.asMatchPredicate()) ? numbers : List.of();
   }
 
-  static boolean labelsTotal(String cell) {
-    return TOTAL.matcher(cell).matches();
+  static boolean labelsTotal(String label, String id) {
+    return label.length() <= LABEL_CHARS
+        && (ENDS_IN_TOTAL.matcher(label).matches()
+            || (Longs.tryParse(id) != null && HAS_TOTAL.matcher(label).matches()));
+  }
+
+  /**
+   * The ids that are small enough to count the rows, if most are not and none comes near them. That
+   * shows subtotals and page numbers, in any language and any place.
+   */
+  static Set<String> counts(List<String> ids) {
+    Map<Boolean, List<String>> small =
+        ids.stream()
+            .collect(partitioningBy(id -> isSmallNumber(id) && Long.parseLong(id) <= ids.size()));
+    List<String> counts = small.getOrDefault(true, List.of());
+    List<String> others = small.getOrDefault(false, List.of());
+    long far = FAR_LARGER * counts.stream().mapToLong(Long::parseLong).max().orElse(0);
+    boolean apart =
+        others.size() >= counts.size()
+            && others.stream()
+                .filter(SuspectIds::isSmallNumber)
+                .allMatch(id -> Long.parseLong(id) >= far);
+    return apart ? new LinkedHashSet<>(counts) : Set.of();
   }
 
   /**
@@ -108,6 +141,10 @@ final class SuspectIds {
             .filter(Objects::nonNull)
             .reduce(0L, Long::sum);
     return last == above || (last == sum && !ids.subList(0, above).contains(ids.get(above)));
+  }
+
+  static boolean isSmallNumber(String cell) {
+    return COUNT.matcher(cell).matches();
   }
 
   /** Whether a cell reads like the title of a message, such as "GDPR" or "Delete my data". */

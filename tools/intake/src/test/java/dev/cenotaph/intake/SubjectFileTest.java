@@ -2,6 +2,7 @@ package dev.cenotaph.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -9,8 +10,10 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.cenotaph.intake.SubjectFile.Entry;
 import dev.cenotaph.intake.SubjectFile.Remark;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +62,8 @@ class SubjectFileTest {
         .containsExactly("../x", "a,b", "subject-1", "=1+1", "a\"b", "1e5", "10.0.0.1", "1.23E+11");
     assertThat(subjects("ann\nbob\nAnn")).containsExactly("ann", "bob", "Ann");
     assertThat(subjects("1\n2\n3")).hasSize(3);
+    assertThat(subjects("2\n90\n1042\n58211")).hasSize(4);
+    assertThat(subjects("Firm,subject_id\nTotal Oil,cus-1\nAcme,ann\nBo,bob")).hasSize(3);
     assertThat(subjects("4000123412341230\n4000123412341231")).hasSize(2);
   }
 
@@ -107,6 +112,12 @@ class SubjectFileTest {
         arguments("Name,subject\nAnn,3001\nAnn Count,1\nBob,3002", 3, "total"),
         arguments("Nimi,subject\nAnn,3001\nBob,3002\nYhteensä,6003", 4, "total"),
         arguments("subject\ncus-1\ncus-7\n2", 4, "count"),
+        arguments("Name,subject\nAnn,3001\nBob,3002\nTotal customers,17", 4, "total"),
+        arguments("Alue,subject\nDE,3201\nDE,3205\nYhteensä DE,2\nFR,3301", 4, "count"),
+        arguments("erasure_id,subject\n11,3401\n12,3405\nTotal,55", 4, "total"),
+        arguments("cus-501\nticket,subject_id\nT-1,cus-503", 1, "above the header"),
+        arguments("subject_id,fall\n6001,7001\nfall,asiakas\n7003,6003", 3, "second"),
+        arguments("subject_id,n\n6001,7001\n6002,7002\nasia,asiakas\n7003,6003", 4, "second"),
         arguments("Cases,subject,Notes\n4100,4001,\n4101,4102,4002,", 3, "4 cells"),
         arguments("Case,subject,Order\n1,4001,776\n4002,777", 3, "2 cells"),
         arguments("kunde\nann\nbob", 1, "heading"),
@@ -162,5 +173,12 @@ class SubjectFileTest {
         .hasMessageContaining("2 lines");
     assertThatThrownBy(() -> read("subject" + ",7".repeat(200_000)))
         .hasMessageContaining("Line 1 has more than");
+  }
+
+  @Test
+  @Timeout(60)
+  void aWideHeaderIsNotReadAgainForEachRow() {
+    String rows = IntStream.range(0, 99_000).mapToObj(i -> "\ncus-" + i).collect(joining());
+    assertThat(subjects("subject id" + ",x".repeat(100_000) + rows)).hasSize(99_000);
   }
 }
