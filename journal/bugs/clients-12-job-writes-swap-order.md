@@ -24,7 +24,8 @@ Three cases in `WorkersTest`, beginning with `aRetriedWriteIsNotPassedByALaterOn
 
 ## Cost
 
-A job that adds many rows to one append log or queue now pays a round trip for each. Not measured.
+A job that added many rows to one append log or queue paid a round trip for each, which was
+[a bug of its own](clients-12-big-job-outlasts-visibility.md).
 
 ## What failed
 

@@ -1,33 +1,41 @@
 package dev.cenotaph.client;
 
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one job's writes, and retries each while the job is still ours.
+ * Sends one job's writes, and retries them while the job is still ours.
  *
- * <p>A retry could pass a later write. So a write waits until the one before it in its line has
- * been accepted, and fails unsent if that one fails. A line is a row, or a whole store that shows
- * the order of its rows.
+ * <p>A retry could pass a later write. So each line has one batch under way, and the writes behind
+ * it wait until that is accepted, or fail unsent. A line is a row, or a whole store that shows the
+ * order of its rows.
  */
 final class JobWrites {
   private static final long FIRST_BACKOFF_MS = 5;
   private static final long MAX_BACKOFF_MS = 200;
+  private static final int BATCH_WRITES = 512;
 
   /** Not the handlers' executor, all of whose threads may be waiting for these writes. */
   private static final Executor COMPLETIONS = ForkJoinPool.commonPool();
 
-  private record Line(String store, String key) {}
+  private record LineName(String store, String key) {}
+
+  private record Waiting(Write write, CompletableFuture<Void> accepted) {}
 
   private final WorkerListener listener;
   private final long visibleAtNanos;
   private final Consumer<Outcome> notAccepted;
-  private final Map<Line, CompletableFuture<Void>> lastInLine = new HashMap<>();
+  private final Map<LineName, Line> lines = new ConcurrentHashMap<>();
 
   /**
    * @param notAccepted is told of a failure before the write's future fails
@@ -39,64 +47,104 @@ final class JobWrites {
   }
 
   CompletableFuture<Void> send(StoreClient store, Write write) {
-    Line line = new Line(store.name(), store.replacesRows() ? write.key() : "");
-    CompletableFuture<Void> accepted = new CompletableFuture<>();
-    CompletableFuture<Void> before;
-    synchronized (this) {
-      before = lastInLine.put(line, accepted);
-    }
-    if (before == null) {
-      attempt(store, write, /* urgent= */ false, FIRST_BACKOFF_MS, accepted);
-    } else {
-      // It has waited already, so it does not linger too.
-      before.whenCompleteAsync(
-          (done, failure) -> {
-            if (failure == null) {
-              attempt(store, write, /* urgent= */ true, FIRST_BACKOFF_MS, accepted);
-            } else {
-              accepted.completeExceptionally(failure);
-            }
-          },
-          COMPLETIONS);
-    }
-    // A handler that cancels its future, or gives it a timeout, must not let the next write pass.
-    return accepted.copy();
+    LineName name = new LineName(store.name(), store.replacesRows() ? write.key() : "");
+    Waiting waiting = new Waiting(write, new CompletableFuture<>());
+    lines.computeIfAbsent(name, first -> new Line(store)).add(waiting);
+    return waiting.accepted;
   }
 
-  private void attempt(
-      StoreClient store,
-      Write write,
-      boolean urgent,
-      long backoffMs,
-      CompletableFuture<Void> accepted) {
-    CompletableFuture.completedFuture(write)
-        .thenCompose(
-            now -> {
-              Consumer<Outcome> watcher = listener.sending(store.name(), write);
-              CompletableFuture<Outcome> answered = new CompletableFuture<>();
-              store.tryWrite(write, urgent, answered::complete);
-              return answered.whenComplete((outcome, never) -> watcher.accept(outcome));
-            })
-        .whenComplete(
-            (outcome, failure) -> {
-              if (failure != null) {
-                COMPLETIONS.execute(() -> accepted.completeExceptionally(failure));
-              } else if (outcome.retryable() && System.nanoTime() - visibleAtNanos < 0) {
-                long nextMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs);
-                CompletableFuture.delayedExecutor(backoffMs, TimeUnit.MILLISECONDS, COMPLETIONS)
-                    .execute(() -> attempt(store, write, urgent, nextMs, accepted));
-              } else {
-                COMPLETIONS.execute(() -> end(outcome, accepted));
-              }
-            });
-  }
+  private final class Line {
+    private final StoreClient store;
 
-  private void end(Outcome outcome, CompletableFuture<Void> accepted) {
-    if (outcome instanceof Outcome.Accepted) {
-      accepted.complete(null);
-    } else {
-      notAccepted.accept(outcome);
-      accepted.completeExceptionally(new Job.WriteException(outcome));
+    /** Those under way come first. */
+    private final Deque<Waiting> writes = new ArrayDeque<>(1);
+
+    private @Nullable Throwable failure;
+
+    Line(StoreClient store) {
+      this.store = store;
+    }
+
+    void add(Waiting waiting) {
+      synchronized (this) {
+        if (failure != null) {
+          waiting.accepted.completeExceptionally(failure);
+          return;
+        }
+        writes.add(waiting);
+        if (writes.size() > 1) {
+          return;
+        }
+      }
+      attempt(/* urgent= */ false, FIRST_BACKOFF_MS);
+    }
+
+    private void attempt(boolean urgent, long backoffMs) {
+      List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+      store.tryWriteTogether(first(), urgent, write -> watch(write, outcomes));
+      Futures.all(outcomes, outcome -> outcome)
+          .whenCompleteAsync(
+              (all, broken) -> {
+                if (broken == null) {
+                  answered(all, urgent, backoffMs);
+                } else {
+                  fail(broken);
+                }
+              },
+              COMPLETIONS);
+    }
+
+    private synchronized List<Write> first() {
+      return writes.stream().limit(BATCH_WRITES).map(Waiting::write).toList();
+    }
+
+    /** A listener that throws fails the line. */
+    private Consumer<Outcome> watch(Write write, List<CompletableFuture<Outcome>> outcomes) {
+      CompletableFuture<Outcome> answered = new CompletableFuture<>();
+      outcomes.add(
+          CompletableFuture.completedFuture(write)
+              .thenApply(now -> listener.sending(store.name(), write))
+              .thenCompose(
+                  watcher -> answered.whenComplete((outcome, never) -> watcher.accept(outcome))));
+      return answered::complete;
+    }
+
+    /**
+     * The rest are sent again only if none of them was stored, since the order is lost if one was.
+     */
+    private void answered(List<Outcome> outcomes, boolean urgent, long backoffMs) {
+      List<Outcome> rest = outcomes.stream().dropWhile(Outcome.Accepted.class::isInstance).toList();
+      boolean more = accept(outcomes.size() - rest.size());
+      if (rest.isEmpty()) {
+        if (more) {
+          // They have waited already, so they do not linger too.
+          attempt(/* urgent= */ true, FIRST_BACKOFF_MS);
+        }
+      } else if (rest.stream().allMatch(Outcome::retryable)
+          && System.nanoTime() - visibleAtNanos < 0) {
+        CompletableFuture.delayedExecutor(backoffMs, TimeUnit.MILLISECONDS, COMPLETIONS)
+            .execute(() -> attempt(urgent, Math.min(MAX_BACKOFF_MS, 2 * backoffMs)));
+      } else {
+        rest.stream()
+            .filter(outcome -> !(outcome instanceof Outcome.Accepted))
+            .forEach(notAccepted);
+        fail(new Job.WriteException(rest.get(0)));
+      }
+    }
+
+    /** Says whether any write is left. What a handler does next may block, so each has a task. */
+    private synchronized boolean accept(int count) {
+      for (int i = 0; i < count; i++) {
+        Waiting done = writes.remove();
+        COMPLETIONS.execute(() -> done.accepted.complete(null));
+      }
+      return !writes.isEmpty();
+    }
+
+    private synchronized void fail(Throwable cause) {
+      failure = cause;
+      writes.forEach(lost -> COMPLETIONS.execute(() -> lost.accepted.completeExceptionally(cause)));
+      writes.clear();
     }
   }
 }

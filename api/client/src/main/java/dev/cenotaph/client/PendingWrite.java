@@ -12,6 +12,10 @@ final class PendingWrite extends Sendings {
   final Write write;
   final int bytes;
   final boolean urgent;
+
+  /** Whether the next write in the queue must go in the same batch. */
+  boolean followed;
+
   final long queuedAtNanos = System.nanoTime();
   private final Consumer<Outcome> callback;
   private Outcome outcome = Outcomes.ACCEPTED;

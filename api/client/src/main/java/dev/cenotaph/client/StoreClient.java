@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -138,6 +140,33 @@ public final class StoreClient {
       sendInTurn(shard, write, urgent, callback);
     } else {
       callback.accept(NO_ROOM);
+    }
+  }
+
+  /**
+   * Sends as many of one subject's writes as can go in one batch, which a node judges as a whole.
+   * That is at least the first.
+   *
+   * @param sending is called for each that is sent, in order, and gives its callback
+   */
+  void tryWriteTogether(
+      List<Write> writes, boolean urgent, Function<Write, Consumer<Outcome>> sending) {
+    Shard shard = owner(writes.get(0).subject());
+    List<PendingWrite> together = new ArrayList<>();
+    long bytes = 0;
+    for (Write write : writes) {
+      bytes += write.bytes();
+      if (bytes > WriteQueue.MAX_BATCH_BYTES / 4
+          || !valid(write, invalid -> {})
+          || !shard.budget().tryAcquire(write.bytes())) {
+        break;
+      }
+      together.add(new PendingWrite(write, urgent, sending.apply(write)));
+    }
+    if (together.isEmpty()) {
+      tryWrite(writes.get(0), urgent, sending.apply(writes.get(0)));
+    } else {
+      shard.writes().send(together);
     }
   }
 
@@ -371,7 +400,7 @@ public final class StoreClient {
 
   private void send(Shard shard, PendingWrite pending) {
     if (!isLarge(pending.write)) {
-      shard.writes().send(pending);
+      shard.writes().send(List.of(pending));
       return;
     }
     Consumer<Outcome> end =

@@ -66,8 +66,11 @@ final class WriteQueue {
   List<PendingWrite> takeBatch() {
     List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
     int bytes = 0;
-    while (!queue.isEmpty() && writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES) {
+    boolean followed = false;
+    while (!queue.isEmpty()
+        && (followed || (writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES))) {
       PendingWrite pending = dequeue();
+      followed = pending.followed;
       writes.add(pending);
       bytes += pending.bytes;
     }

@@ -62,10 +62,11 @@ final class WriteStream {
     route.listen(this::routeChanged);
   }
 
-  /** Queues a write whose room in the budget has been acquired. */
-  void send(PendingWrite pending) {
-    if (!enqueue(pending)) {
-      PendingWrite.deliver(List.of(pending.ending(Outcomes.CLOSED)), budget);
+  /** Queues writes whose room in the budget has been acquired, to go in one batch. */
+  void send(List<PendingWrite> together) {
+    if (!enqueue(together)) {
+      together.forEach(pending -> pending.ending(Outcomes.CLOSED));
+      PendingWrite.deliver(together, budget);
     }
   }
 
@@ -153,14 +154,18 @@ final class WriteStream {
     }
   }
 
-  private boolean enqueue(PendingWrite pending) {
+  private boolean enqueue(List<PendingWrite> together) {
     Call opening;
     synchronized (this) {
       if (closed) {
         return false;
       }
-      queue.add(pending);
-      opening = advance(pending.queuedAtNanos, /* scheduled= */ false);
+      int last = together.size() - 1;
+      for (int i = 0; i <= last; i++) {
+        together.get(i).followed = i < last;
+        queue.add(together.get(i));
+      }
+      opening = advance(together.get(last).queuedAtNanos, /* scheduled= */ false);
     }
     open(opening);
     ticker.wake();

@@ -203,6 +203,49 @@ class WorkersTest {
     assertThat(ledger.writes).allMatch(sent -> sent.write().getValue().toStringUtf8().equals("0"));
   }
 
+  @Test
+  void theWritesThatWaitInALineShareBatchesAndKeepTheirOrder() {
+    String[] keys = IntStream.range(0, 2000).mapToObj(i -> "k" + i).toArray(String[]::new);
+    CompletableFuture<Void> allCalled = new CompletableFuture<>();
+    queue.script = write -> allCalled.thenRun(write::accept);
+
+    Job.Result result =
+        runOneJob(
+            job -> {
+              CompletableFuture<?> written = putAll(job, "queue", keys);
+              allCalled.complete(null);
+              return written;
+            });
+
+    assertThat(result).isEqualTo(Job.Result.DONE);
+    assertThat(queue.keys()).containsExactly(keys);
+    assertThat(queue.batches).hasValueLessThan(20);
+  }
+
+  @Test
+  void aWriteIsNotRetriedBehindALaterOneThatWasStored() {
+    CompletableFuture<Void> allCalled = new CompletableFuture<>();
+    queue.script =
+        write -> {
+          if (write.write().getKey().equals("b")) {
+            write.turnAway(TurnedAway.Cause.OVERLOADED);
+          } else {
+            allCalled.thenRun(write::accept);
+          }
+        };
+
+    Job.Result result =
+        runOneJob(
+            job -> {
+              CompletableFuture<?> written = putAll(job, "queue", "a", "b", "c");
+              allCalled.complete(null);
+              return written;
+            });
+
+    assertThat(result).isEqualTo(Job.Result.FAILED);
+    assertThat(queue.keys()).startsWith("a", "b", "c");
+  }
+
   private CompletableFuture<?> putAll(Job job, String store, String... keys) {
     return Futures.all(
         IntStream.range(0, keys.length).boxed().toList(),
