@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,15 @@ import java.util.function.Supplier;
 public interface MirroredEngine extends Engine {
   /** Where its copy of the fence log ends. A new store's is at position 0. */
   LogHead installed() throws IOException;
+
+  /**
+   * Lists its copy, a few thousand subjects at a time, starting from the empty cursor. It is asked
+   * only if the authority has lost fences that the engine may hold. Without it, such a store stays
+   * closed, and a recovery must overrule it.
+   */
+  default MirrorPage listInstalled(String cursor) throws IOException {
+    throw new IOException("the store cannot list its fences");
+  }
 
   /**
    * Adds the fences that end at {@code through}. Every request judged after this returns meets

@@ -9,6 +9,7 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,6 +149,26 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                             .build()));
     publish(head);
     return head;
+  }
+
+  @Override
+  public MirrorPage listInstalled(String cursor) throws IOException {
+    List<MirrorPage.Entry> entries =
+        fences.transaction(
+            sql ->
+                sql.list(
+                    "SELECT subject, generation, position FROM cenotaph.fence"
+                        + " WHERE position > ? ORDER BY position LIMIT 4096",
+                    row ->
+                        MirrorPage.Entry.newBuilder()
+                            .setSubject(row.getString(1))
+                            .setGeneration(row.getLong(2))
+                            .setPosition(row.getLong(3))
+                            .build(),
+                    cursor.isEmpty() ? 0 : Long.parseLong(cursor)));
+    String next =
+        entries.isEmpty() ? "" : Long.toString(entries.get(entries.size() - 1).getPosition());
+    return MirrorPage.newBuilder().addAllEntries(entries).setNext(next).build();
   }
 
   @Override

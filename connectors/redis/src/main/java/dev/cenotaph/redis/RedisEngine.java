@@ -10,6 +10,7 @@ import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +61,21 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
         .setPosition(Long.parseLong(head.get(0)))
         .setHash(ByteString.copyFrom(head.get(1), ISO_8859_1))
         .build();
+  }
+
+  @Override
+  public MirrorPage listInstalled(String cursor) throws IOException {
+    List<String> answer =
+        server.step(
+            "fences", cursor.isEmpty() ? Server.START : cursor, Integer.toString(Server.STEP_KEYS));
+    MirrorPage.Builder page =
+        MirrorPage.newBuilder().setNext(answer.get(0).equals(Server.START) ? "" : answer.get(0));
+    for (int i = 1; i < answer.size(); i += 2) {
+      page.addEntriesBuilder()
+          .setSubject(answer.get(i).substring("f:".length()))
+          .setGeneration(Long.parseLong(answer.get(i + 1)));
+    }
+    return page.build();
   }
 
   @Override

@@ -102,6 +102,13 @@ function steps.reached()
   end
 end
 
+-- The next cursor, and then pairs of subject and generation.
+function steps.fences()
+  local page = redis.call('HSCAN', FENCES, args[1], 'MATCH', 'f:*', 'COUNT', args[2])
+  table.insert(page[2], 1, page[1])
+  return page[2]
+end
+
 function steps.scan()
   local page = redis.call('SCAN', args[1], 'MATCH', args[2], 'COUNT', args[3])
   table.insert(page[2], 1, page[1])

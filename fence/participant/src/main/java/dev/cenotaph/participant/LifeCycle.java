@@ -252,6 +252,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             env.metrics());
     maintenance = new Maintenance(context, saga, custody, record.getCustody());
     parts.divergence.judge(parts.fences.position(), record.getHead());
+    if (parts.mirror != null) {
+      parts.mirror.started(record.getHead());
+    }
     parts.lease.begin(Duration.ofMillis(record.getEarlierLeaseMs()));
     parts.barrier.begin(self);
     // Whoever is given the log's mark reads the incarnation next, so the status must show it.
@@ -371,7 +374,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         default -> Condition.UNREGISTERED;
       };
     }
-    if (parts.divergence.diverged()) {
+    if (parts.divergence.diverged() || (parts.mirror != null && parts.mirror.diverged())) {
       return Condition.DIVERGED;
     }
     if (saga != null && saga.quarantined()) {

@@ -5,9 +5,11 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.barrier.HeldLease;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +37,16 @@ public final class Mirror {
   private Condition condition = Condition.STARTING;
 
   /** What the engine said that it held, until that has been compared with the node's copy. */
-  private @Nullable LogHead found;
+  private volatile @Nullable LogHead found;
 
-  private boolean compared;
+  private volatile boolean compared;
+
+  /** The authority's head at this node's start. The engine can be beyond it only if it was lost. */
+  private long authorityHad = Long.MAX_VALUE;
+
+  /** A fence of the engine's that the node lacked when the two were last compared one by one. */
+  private MirrorPage.@Nullable Entry lacking;
+
   private long installed;
   private boolean busy;
   private boolean failing;
@@ -64,6 +73,31 @@ public final class Mirror {
   /** Completes, with the position, once the engine has every fence that the node holds now. */
   public CompletableFuture<Long> caughtUp() {
     return CompletableFuture.supplyAsync(fences::position, loop).thenComposeAsync(this::at, loop);
+  }
+
+  /** Where the engine's fences end, unless they are known to be among the node's. */
+  @Nullable LogHead unmatched() {
+    return compared ? null : found;
+  }
+
+  CompletableFuture<MirrorPage> list(String cursor) {
+    CompletableFuture<MirrorPage> page = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            worker.call(
+                () -> engine.listInstalled(cursor), page::complete, page::completeExceptionally));
+    return page;
+  }
+
+  void started(LogHead authority) {
+    authorityHad = authority.getPosition();
+  }
+
+  /** Whether the engine has a fence that the authority has lost. */
+  boolean diverged() {
+    LogHead head = unmatched();
+    return head != null
+        && (lacking != null || head.getPosition() > Math.max(authorityHad, fences.position()));
   }
 
   CompletableFuture<Long> at(long position) {
@@ -95,12 +129,47 @@ public final class Mirror {
       return false;
     }
     if (position > 0 && !fences.headAt(position).equals(head)) {
-      failed(new IOException("its fences are not those of this cluster"));
+      compareBySubject();
       return false;
     }
     compared = true;
     reached(position);
     return true;
+  }
+
+  /**
+   * A recovery may have taken the engine's fences back in another order. If the node has them all,
+   * its log is installed again from the start.
+   */
+  private void compareBySubject() {
+    if (lacking != null && lacks(lacking)) {
+      return;
+    }
+    busy = true;
+    worker.call(
+        this::firstLacking,
+        first ->
+            done(
+                () -> {
+                  lacking = first.orElse(null);
+                  compared = first.isEmpty();
+                }),
+        this::failed);
+  }
+
+  private Optional<MirrorPage.Entry> firstLacking() throws IOException {
+    Optional<MirrorPage.Entry> first;
+    String cursor = "";
+    do {
+      MirrorPage page = engine.listInstalled(cursor);
+      first = page.getEntriesList().stream().filter(this::lacks).findFirst();
+      cursor = page.getNext();
+    } while (first.isEmpty() && !cursor.isEmpty());
+    return first;
+  }
+
+  private boolean lacks(MirrorPage.Entry entry) {
+    return fences.generation(entry.getSubject()) < entry.getGeneration();
   }
 
   /**

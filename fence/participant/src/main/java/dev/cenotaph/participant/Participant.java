@@ -4,7 +4,7 @@ import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
-import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It serves once it has caught up with the authority and the store has called {@link #open}. A
  * store that replaces its data starts a new one.
  */
-public final class Participant {
+public final class Participant implements FenceSource {
   static final String GATE_LOOP = "gate";
 
   /** A recent view of the node, for people and metrics. */
@@ -115,6 +115,7 @@ public final class Participant {
     return parts.contact.silence();
   }
 
+  @Override
   public Identity identity() {
     return identity;
   }
@@ -211,24 +212,24 @@ public final class Participant {
     return life.status();
   }
 
-  /**
-   * Describes this process and gives up to {@code limit} of its fences, for a recovery of the
-   * authority. Any thread may call.
-   */
+  @Override
   public FenceCopyReply fenceCopy(long after, long limit) {
-    LogHead head = parts.fences.head();
-    long from = Math.min(after, head.getPosition());
-    long through = Math.min(from + limit, head.getPosition());
-    return FenceCopyReply.newBuilder()
+    FenceCopyReply.Builder reply = FenceSource.page(parts.fences, after, limit);
+    Optional.ofNullable(parts.mirror).map(Mirror::unmatched).ifPresent(reply::setMirrored);
+    return reply
         .setFrom(identity.incarnation().setNumber(status().incarnation()))
         .setKnown(parts.shard.known())
         .setBootId(parts.bootId)
         .setMark(parts.witness.mark())
-        .setHead(head)
-        .addAllFences(parts.fences.read(from + 1, through))
-        .setThrough(parts.fences.headAt(through))
         .setLeaseMs(parts.lease.lengthMs())
         .build();
+  }
+
+  @Override
+  public CompletableFuture<MirrorPage> listMirrored(String cursor) {
+    return parts.mirror == null
+        ? FenceSource.super.listMirrored(cursor)
+        : parts.mirror.list(cursor);
   }
 
   /** The node's maintenance, or empty until the node has its incarnation. */

@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +80,28 @@ class MirrorTest {
 
     assertThat(database.leased()).isFalse();
     assertThat(authority.confirmed).isEqualTo(Positions.NONE);
+  }
+
+  @Test
+  void anEngineWithALostFenceIsDivergedUntilTheAuthorityHasThatFenceAgain() {
+    database.head = LogHead.newBuilder().setPosition(1).build();
+    database.listed =
+        MirrorPage.newBuilder()
+            .addEntries(MirrorPage.Entry.newBuilder().setSubject("ann").setGeneration(2))
+            .build();
+    Participant node = start();
+    assertThat(node.condition()).isEqualTo(Condition.DIVERGED);
+    assertThat(node.fenceCopy(0, 0).getMirrored()).isEqualTo(database.head);
+
+    authority.fence("bo");
+    loop.pass(Duration.ofSeconds(5));
+    assertThat(node.condition()).isEqualTo(Condition.DIVERGED);
+    assertThat(database.leased()).isFalse();
+
+    authority.fence("ann");
+    loop.pass(Duration.ofSeconds(5));
+    assertThat(database.head).isEqualTo(authority.log.head());
+    assertThat(database.leased()).isTrue();
   }
 
   @Test
@@ -154,7 +178,7 @@ class MirrorTest {
     return authority.leaseClaims;
   }
 
-  private void start() {
+  private Participant start() {
     Environment env =
         new Environment(
             name -> name.equals("mirror") ? new EngineCalls() : loop,
@@ -167,9 +191,12 @@ class MirrorTest {
     StoreSpec store =
         new StoreSpec("sql", StoreKind.EXTERNAL, 1, null).with(new Lease(5, Lease.Use.ALWAYS));
     Verifier verifier = targets -> new long[] {database.rows};
-    Participant.start(new Identity("test", store, 0), Settings.DEFAULT, env, database, verifier)
-        .open();
+    Participant node =
+        Participant.start(
+            new Identity("test", store, 0), Settings.DEFAULT, env, database, verifier);
+    node.open();
     loop.pass(Duration.ofSeconds(1));
+    return node;
   }
 
   /** The thread that calls the engine, which gets nowhere while the server is hung. */
@@ -198,6 +225,7 @@ class MirrorTest {
   private final class Database implements MirroredEngine {
     LogHead head = LogHead.getDefaultInstance();
     long leaseEndsAt = loop.nanos();
+    @Nullable MirrorPage listed;
     boolean installFails;
     long rows;
     int sweeps;
@@ -209,6 +237,11 @@ class MirrorTest {
     @Override
     public LogHead installed() {
       return head;
+    }
+
+    @Override
+    public MirrorPage listInstalled(String cursor) throws IOException {
+      return listed == null ? MirroredEngine.super.listInstalled(cursor) : listed;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.cenotaph.agent;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -26,7 +27,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +72,7 @@ public final class Agent {
   private final boolean paired;
   private final TakeoverTimer takeover;
   private final ExternalStore.Opener opener;
-  private final AtomicReference<Participant> newest = new AtomicReference<>();
+  private final AgentFences fences;
   private volatile @Nullable AgentIncarnation incarnation;
   private volatile String trouble = "it is starting";
   private volatile boolean standingBy;
@@ -87,6 +87,10 @@ public final class Agent {
     takeover = new TakeoverTimer(Identity.of(config).store().lease(), config.self().standby());
     this.node = node;
     this.opener = opener;
+    NodeConfig.Folders folders = requireNonNull(config.folders());
+    fences =
+        new AgentFences(
+            Identity.of(config), Path.of(folders.log(), "fences"), Path.of(folders.auditSpool()));
   }
 
   /** Starts listening at once, and connects to the store in the background. */
@@ -109,13 +113,14 @@ public final class Agent {
     Closer closer = Closer.create();
     try {
       GatedReads reads = closer.register(new GatedReads(config, agent::current));
+      closer.register(agent.fences::lend);
       Server rpc =
           Servers.start(
               config,
               node.grants(),
               List.of(
                   new AgentService(reads),
-                  new FenceCopyService(config.cluster(), node.grants(), agent.newest::get)));
+                  new FenceCopyService(config.cluster(), node.grants(), agent.fences::available)));
       closer.register(rpc::shutdownNow);
       HttpServer http =
           HttpServer.start(
@@ -160,7 +165,7 @@ public final class Agent {
     try {
       while (true) {
         try (AgentIncarnation opened = open()) {
-          newest.set(opened.participant());
+          fences.follow(opened.participant());
           if (paired && opened.store() instanceof SharedStore shared) {
             standBy(shared, opened.participant());
           }
@@ -173,6 +178,7 @@ public final class Agent {
           }
           trouble = cause;
         }
+        fences.takeBack();
         rest(AFTER_LOSS);
       }
     } catch (InterruptedException stopped) {
@@ -197,6 +203,7 @@ public final class Agent {
       store.close();
       throw e;
     }
+    fences.lend();
     return new AgentIncarnation(node, store, paired && shared);
   }
 

@@ -100,7 +100,11 @@ public final class HttpServer implements AutoCloseable {
   private static void readiness(Context context, Node node, BooleanSupplier serving) {
     String name = node.config().name();
     if (!serving.getAsBoolean()) {
-      throw new Problem(503, name + " is not serving");
+      // A host's own "up" has no token with which to ask for the status.
+      boolean diverged =
+          node.meters().find("cenotaph.node.diverged").gauges().stream()
+              .anyMatch(gauge -> gauge.value() > 0);
+      throw new Problem(503, name + " is not serving" + (diverged ? ": diverged" : ""));
     }
     // The cluster's id lets a caller tell this node from another cluster's on the same port.
     Bodies.write(context, Map.of("node", name, "cluster_id", node.config().cluster().id()));

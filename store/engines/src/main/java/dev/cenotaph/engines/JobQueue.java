@@ -31,5 +31,11 @@ public interface JobQueue extends RowEngine {
    */
   void lead(LongUnaryOperator idOfOffset);
 
+  /**
+   * The offsets of some dead letters beyond an offset, in order, that may have no record in the
+   * log, because an earlier release made them. The caller is to log each. On the engine loop.
+   */
+  List<Long> unloggedDeadLetters(long after) throws IOException;
+
   Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException;
 }

@@ -225,6 +225,7 @@ class AuthorityRecoveryTest {
     cluster.awaitComplete(id);
     JsonNode certificate = cluster.look("/v1/erasures/" + id + "/certificate").expect(200).json();
     assertThat(certificate.get("key_id").asText()).isNotEqualTo(replaced);
+    has(certificate, "authority_recovered", "true");
     assertThat(certificate.get("unconfirmed_stores")).hasToString("[\"notes\"]");
   }
 
@@ -306,6 +307,7 @@ class AuthorityRecoveryTest {
     cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(409);
     assertThat(events("authority_rolled_back")).hasSize(1);
     assertThatThrownBy(cluster.processes::up).hasMessageContaining("disks are old");
+    assertThat(cluster.send(LEDGER, "", "GET", "/readyz", "").body()).contains(": diverged");
 
     bringToGates();
     run(0, "recover", "authority-0");

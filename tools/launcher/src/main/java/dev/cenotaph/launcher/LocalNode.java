@@ -146,10 +146,10 @@ public final class LocalNode {
   /** Whether a store node says that it has seen history which the authority lacks. */
   boolean isDiverged() {
     try {
-      HttpURLConnection status = probe("/v1/status");
-      status.setRequestProperty("Authorization", "Bearer " + layout.cluster().tokens().operator());
-      try (InputStream body = status.getInputStream()) {
-        return Json.MAPPER.readTree(body).path("not_serving").asText().endsWith("diverged");
+      HttpURLConnection ready = probe("/readyz");
+      try (InputStream body = ready.getResponseCode() == 503 ? ready.getErrorStream() : null) {
+        return body != null
+            && Json.MAPPER.readTree(body).path("detail").asText().endsWith(": diverged");
       }
     } catch (IOException unknown) {
       return false;

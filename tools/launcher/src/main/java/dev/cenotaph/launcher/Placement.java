@@ -98,7 +98,7 @@ record Placement(Topology topology, List<Host> hosts) {
 
   private static void checkChange(StoreSpec old, StoreSpec now) {
     checkArgument(
-        now.with(old.lease()).withCopies(1, 0).equals(old.withCopies(1, 0)),
+        now.with(old.lease()).on(old.schedule()).withCopies(1, 0).equals(old.withCopies(1, 0)),
         "The kind, shards and primary of %s are fixed; add a store with another name",
         old.name());
     if (now.copies() != old.copies() || now.nodes() != old.nodes()) {

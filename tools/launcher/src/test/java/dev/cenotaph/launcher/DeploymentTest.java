@@ -136,6 +136,18 @@ class DeploymentTest {
     assertThat(Layout.readClusterFile(dir)).isEqualTo(before);
   }
 
+  @Test
+  void aStoresScheduleCanChange() throws IOException {
+    init(TOPOLOGY, false);
+    init(
+        TOPOLOGY.replace(
+            "\"copies\"", "\"schedules\": {\"ledger\": {\"purge_deadline_s\": 7200}}, \"copies\""),
+        false);
+
+    assertThat(config("a.example", "ledger-0").cluster().store("ledger").schedule().purgeDeadline())
+        .hasHours(2);
+  }
+
   @ParameterizedTest
   @CsvSource({"64,", "65, ledger-0"})
   void inALargeClusterAHostsFirstStoreNodeIsItsRelay(int shards, String relay) throws IOException {

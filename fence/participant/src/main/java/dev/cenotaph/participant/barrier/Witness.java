@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.barrier;
 
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.participant.Condition;
@@ -9,6 +10,7 @@ import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.Mark;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,11 @@ public final class Witness {
     files = new MarkFiles(env.spoolDisk(), identity);
     IntStream.range(0, link.members()).mapToObj(Member::new).forEach(deferred::add);
     loop.execute(this::load);
+  }
+
+  /** The newest mark in the spool folder of a copy that is not running. */
+  public static Mark savedIn(Disk spool, Identity copy) throws IOException {
+    return new MarkFiles(spool, copy).load();
   }
 
   /** The newest mark on its disk. Any thread may call. */

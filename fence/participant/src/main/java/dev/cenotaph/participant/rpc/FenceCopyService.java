@@ -2,6 +2,7 @@ package dev.cenotaph.participant.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.participant.FenceSource;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grants;
@@ -9,6 +10,8 @@ import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.FenceCopyGrpc;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.FenceCopyRequest;
+import dev.cenotaph.protocol.v1.MirrorPage;
+import dev.cenotaph.protocol.v1.MirrorRequest;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Collections;
@@ -31,20 +34,21 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
 
   private final ClusterMap cluster;
   private final Grants grants;
-  private final Copies current;
+  private final Supplier<List<? extends @Nullable FenceSource>> current;
 
   /** {@code current} gives the node's newest participant, or null before the first. */
   public FenceCopyService(
-      ClusterMap cluster, Grants grants, Supplier<@Nullable Participant> current) {
+      ClusterMap cluster, Grants grants, Supplier<? extends @Nullable FenceSource> current) {
     this(() -> Collections.singletonList(current.get()), cluster, grants);
   }
 
   /** For a node with several copies. */
   public static FenceCopyService ofCopies(ClusterMap cluster, Grants grants, Copies current) {
-    return new FenceCopyService(current, cluster, grants);
+    return new FenceCopyService(current::get, cluster, grants);
   }
 
-  private FenceCopyService(Copies current, ClusterMap cluster, Grants grants) {
+  private FenceCopyService(
+      Supplier<List<? extends @Nullable FenceSource>> current, ClusterMap cluster, Grants grants) {
     this.cluster = cluster;
     this.grants = grants;
     this.current = current;
@@ -54,7 +58,7 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
   public void read(FenceCopyRequest request, StreamObserver<FenceCopyReply> reply) {
     Callers.requireAuthority(cluster);
     checkArgument(request.getAfter() >= 0, "The position is out of range");
-    List<Participant> copies = loaded();
+    List<FenceSource> copies = loaded();
     List<Integer> shards = copies.stream().map(copy -> copy.identity().shard()).toList();
     int asked = request.hasShard() ? shards.indexOf(request.getShard()) : 0;
     checkArgument(asked >= 0, "The node has no copy of shard %s", request.getShard());
@@ -66,10 +70,30 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     reply.onCompleted();
   }
 
+  @Override
+  public void readMirror(MirrorRequest request, StreamObserver<MirrorPage> reply) {
+    Callers.requireAuthority(cluster);
+    var unused =
+        loaded()
+            .get(0)
+            .listMirrored(request.getCursor())
+            .whenComplete(
+                (page, error) -> {
+                  if (error == null) {
+                    reply.onNext(page);
+                    reply.onCompleted();
+                  } else {
+                    reply.onError(
+                        Status.UNAVAILABLE.withDescription(error.getMessage()).asException());
+                  }
+                });
+  }
+
   /** Any copy may hold the only record of a fence, so the node answers for all or for none. */
-  private List<Participant> loaded() {
-    List<@Nullable Participant> copies = current.get();
-    List<Participant> loaded = copies.stream().filter(Objects::nonNull).toList();
+  private List<FenceSource> loaded() {
+    List<? extends @Nullable FenceSource> copies = current.get();
+    List<FenceSource> loaded =
+        copies.stream().filter(Objects::nonNull).map(FenceSource.class::cast).toList();
     if (loaded.isEmpty() || loaded.size() < copies.size()) {
       throw Status.ABORTED.withDescription("It is loading its fences").asRuntimeException();
     }

@@ -29,6 +29,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    *     request, of whose data nothing is known
    * @param state partial while any rows are retained, and otherwise complete
    * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
+   * @param authorityRecovered a disk that came and went in commands which were lost is not listed
    * @param nothingFound no store that confirmed held a row
    */
   record Statement(
@@ -49,7 +50,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       String backupsNote,
       String state,
       List<RetainedView> retained,
-      List<WrittenOffView> writtenOffDisks) {}
+      List<WrittenOffView> writtenOffDisks,
+      boolean authorityRecovered) {}
 
   record Reopened(@Nullable String at, String by) {}
 
@@ -110,7 +112,9 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         BACKUPS_NOTE,
         retained.isEmpty() ? "complete" : "partial",
         retained,
-        writtenOff);
+        writtenOff,
+        Calls.await(
+            authority.controls().read(view -> view.controls().saved().getRecoveredIn() != 0)));
   }
 
   private RefusedWrites refusedWrites(Erasure erasure) {

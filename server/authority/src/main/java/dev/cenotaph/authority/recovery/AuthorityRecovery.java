@@ -98,22 +98,24 @@ public final class AuthorityRecovery implements Closeable {
     SurvivingTokens survivingTokens =
         new SurvivingTokens(config, rebuild.standing(), survey.stores());
     List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
-    List<Register> stores =
+    SurvivingLayout layout =
         new SurvivingLayout(
-                config.cluster().stores(),
-                rebuild.standing().stream()
-                    .flatMap(image -> image.view().stores().stream())
-                    .toList(),
-                shards,
-                survivingTokens.newcomers())
-            .stores();
+            config.cluster().stores(),
+            rebuild.standing().stream().flatMap(image -> image.view().stores().stream()).toList(),
+            shards,
+            survivingTokens.newcomers());
+    List<Register> stores = layout.stores();
     checkNames(stores, ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores())));
     String by = survivingTokens.operator(order.token);
     long number = nextEra(images.all(), survey.stores(), shards);
 
     Image state = rebuild.state();
     registerForgotten(state, stores, by);
-    Chain longest = rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
+    List<StoreCopy> mirrors =
+        survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
+    Chain longest =
+        rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by, mirrors);
+    layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     Image audit = rebuild.mergeAuditTrails();
     long recovered = state.withoutRequester();

@@ -45,6 +45,14 @@ record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> wi
         || witnessed.stream().anyMatch(m -> m.getNumber() <= last && !controls.remembers(m));
   }
 
+  /** Whether nothing shows that an image has every command that was committed. */
+  boolean mayBeBehind(Image image) {
+    List<Mark> marks = witnessed.stream().filter(mark -> mark.getNumber() != 0).toList();
+    return image.isBackup()
+        || marks.isEmpty()
+        || !marks.stream().allMatch(image.view().controls()::applied);
+  }
+
   /**
    * The leader of a later term holds all that was ever committed, so what it lacks never was. The
    * rest of the image is in the other too. Disks that were put back use terms again, so any sign of

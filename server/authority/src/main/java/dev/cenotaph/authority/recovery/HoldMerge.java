@@ -125,7 +125,7 @@ final class HoldMerge {
     if (!waits(subject)) {
       state.salvage(Salvage.newBuilder().addRequests(request));
     }
-    notes.add("An overruled copy erased %s, who is held. That erasure waits.".formatted(subject));
+    notes.add("Another copy erased %s, who is held. That erasure waits.".formatted(subject));
   }
 
   private void salvageHolds() {

@@ -192,7 +192,7 @@ final class Image implements Chain, Closeable {
     }
   }
 
-  private boolean isBackup() {
+  boolean isBackup() {
     return name.equals(Images.BACKUP);
   }
 

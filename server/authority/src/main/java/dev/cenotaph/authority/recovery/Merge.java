@@ -2,23 +2,32 @@ package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Fences;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.Salvage;
+import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.MirrorPage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Brings an image's fence log up to all that the other copies hold. */
 final class Merge {
   /** Stands for the requester of a fence whose record of intent was lost. */
   static final String UNKNOWN = "(unknown: recovered)";
+
+  /** They are sorted in memory. */
+  private static final long MOST_FROM_A_MIRROR = 5_000_000;
 
   private Merge() {}
 
@@ -91,7 +100,7 @@ final class Merge {
                 break;
               }
               generations.put(subject, ++here);
-              fences.add(Fence.newBuilder().setSubject(subject).setGeneration(here).build());
+              fences.add(fence(subject, here));
               intents.add(theirs.get(i));
             }
           }
@@ -101,6 +110,81 @@ final class Merge {
           }
         });
     return deferred;
+  }
+
+  /**
+   * Brings each subject up to its generation in an external store. Where the store kept a fence's
+   * position, the fence gets that again if it is still free.
+   *
+   * @return by subject, the erasures that were left out because of a hold
+   */
+  static Map<String, Intent> reach(
+      Image image, Mirrored store, HoldMerge holds, List<String> notes) {
+    long end = store.mirrored().getPosition();
+    if (end == 0 || (end <= image.length() && image.headAt(end).equals(store.mirrored()))) {
+      return Map.of();
+    }
+    Map<String, Intent> deferred = new LinkedHashMap<>();
+    Deque<Fence> earlier = new ArrayDeque<>();
+    List<MirrorPage.Entry> lasts = new ArrayList<>();
+    for (MirrorPage.Entry entry : ahead(image, store)) {
+      String subject = entry.getSubject();
+      long here = image.view().subject(subject).getGeneration();
+      if (LongStream.range(here, entry.getGeneration()).anyMatch(g -> holds.protects(subject, g))) {
+        deferred.put(subject, unknown());
+      } else {
+        LongStream.range(here + 1, entry.getGeneration())
+            .forEach(generation -> earlier.add(fence(subject, generation)));
+        lasts.add(entry);
+      }
+    }
+    List<Fence> fences = new ArrayList<>();
+    for (MirrorPage.Entry last : lasts) {
+      while (!earlier.isEmpty()
+          && (earlier.element().getSubject().equals(last.getSubject())
+              || image.length() + fences.size() + 1 < last.getPosition())) {
+        fences.add(earlier.remove());
+      }
+      fences.add(fence(last.getSubject(), last.getGeneration()));
+    }
+    Lists.partition(fences, Chain.PAGE).forEach(page -> append(image, page));
+    if (!fences.isEmpty()) {
+      notes.add(
+          "Only %s's store had %d of the fences. Their ids may have changed."
+              .formatted(store.name(), fences.size()));
+    }
+    return deferred;
+  }
+
+  /** The subjects that are at a later generation in the store, in the order of their positions. */
+  private static List<MirrorPage.Entry> ahead(Image image, Mirrored store) {
+    Map<String, MirrorPage.Entry> ahead = new LinkedHashMap<>();
+    long fences = 0;
+    String cursor = "";
+    do {
+      MirrorPage page = store.listMirrored(cursor);
+      for (MirrorPage.Entry entry : page.getEntriesList()) {
+        if (Ids.flaw(entry.getSubject()) != null) {
+          continue;
+        }
+        long lacking =
+            entry.getGeneration() - image.view().subject(entry.getSubject()).getGeneration();
+        if (lacking > 0 && ahead.put(entry.getSubject(), entry) == null) {
+          fences += Math.min(lacking, MOST_FROM_A_MIRROR + 1);
+        }
+      }
+      if (fences > MOST_FROM_A_MIRROR) {
+        throw new RecoveryRefusedException(
+            "%s's store has over %d fences that no other source has; use a newer backup, or give them up with --overrule %1$s"
+                .formatted(store.name(), MOST_FROM_A_MIRROR));
+      }
+      cursor = page.getNext();
+    } while (!cursor.isEmpty());
+    return ahead.values().stream().sorted(comparingLong(MirrorPage.Entry::getPosition)).toList();
+  }
+
+  private static Fence fence(String subject, long generation) {
+    return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
   }
 
   /** Gives the entries that follow a position these intents, where their own are unknown. */

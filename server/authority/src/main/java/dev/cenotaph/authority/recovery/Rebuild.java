@@ -6,8 +6,10 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.state.v1.WriteOff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -74,7 +76,7 @@ final class Rebuild {
   }
 
   /** Merges the fences and holds, begins the new era, and gives the longest fence log. */
-  Chain merge(Recover.Builder recover, String by) {
+  Chain merge(Recover.Builder recover, String by, List<? extends Mirrored> mirrors) {
     List<Chain> copies =
         ImmutableList.copyOf(Iterables.concat(List.of(state), standing, histories.stores()));
     Chain longest = Merge.longest(copies.stream().filter(this::followed).distinct().toList());
@@ -90,11 +92,28 @@ final class Rebuild {
     // The images come first, since they know who asked.
     Maps.toMap(Iterables.filter(copies, copy -> !followed(copy)), state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
-    state.apply(
-        Change.newBuilder().setBy(by).setRecover(recover.setLastTerm(state.fenceEnd().term())));
+    for (Mirrored mirror : mirrors) {
+      deferred.putAll(Merge.reach(state, mirror, holds, notes));
+    }
+    recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
+    state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();
     deferred.forEach(holds::defer);
     return longest;
+  }
+
+  /** Repeats a write-off, which changes nothing if the state has it. */
+  void writeOff(String node) {
+    WriteOff.Builder order =
+        WriteOff.newBuilder().setNode(node).setReason("Written off before a recovery");
+    try {
+      state.apply(
+          Change.newBuilder()
+              .setBy(Merge.UNKNOWN)
+              .setControl(Control.newBuilder().setWriteOff(order)));
+    } catch (RecoveryRefusedException e) {
+      notes.add("%s had been written off, and is not now. %s".formatted(node, e.getMessage()));
+    }
   }
 
   /**

@@ -6,6 +6,8 @@ import dev.cenotaph.protocol.v1.FenceCopyGrpc;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.FenceCopyRequest;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
+import dev.cenotaph.protocol.v1.MirrorRequest;
 import dev.cenotaph.protocol.v1.ShardState;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
@@ -14,7 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The fence log of one of a store node's copies, read from the running node and named after it. */
-record StoreCopy(String name, Channel channel, FenceCopyReply status) implements Chain {
+record StoreCopy(String name, Channel channel, FenceCopyReply status) implements Chain, Mirrored {
   /** One for each of the node's copies. Throws {@link StatusRuntimeException} if it is silent. */
   static List<StoreCopy> ask(String name, Channel channel) {
     FenceCopyReply first = call(channel, FenceCopyRequest.newBuilder());
@@ -44,6 +46,24 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
   /** The authority's numbers that the node has kept. */
   LongStream numbers() {
     return LongStream.of(status.getMark().getNumber(), status.getTokenList().getVersion());
+  }
+
+  @Override
+  public LogHead mirrored() {
+    return status.getMirrored();
+  }
+
+  @Override
+  public MirrorPage listMirrored(String cursor) {
+    try {
+      return FenceCopyGrpc.newBlockingStub(channel)
+          .withDeadlineAfter(RecoveryPeers.PATIENCE)
+          .readMirror(MirrorRequest.newBuilder().setCursor(cursor).build());
+    } catch (StatusRuntimeException e) {
+      throw new RecoveryRefusedException(
+          "%s's store has fences that no other source has, and they cannot be read (%s); try again, or give them up with --overrule %1$s"
+              .formatted(name, e.getMessage()));
+    }
   }
 
   @Override

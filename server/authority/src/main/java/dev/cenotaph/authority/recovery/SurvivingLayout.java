@@ -1,7 +1,9 @@
 package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.StoreStatus;
@@ -9,12 +11,17 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +49,29 @@ record SurvivingLayout(
     List<Register> stores = new ArrayList<>();
     shards.forEach((store, count) -> stores.add(layout(store, count)));
     return stores;
+  }
+
+  /** The nodes that the newest known state of each of their shards shows as written off. */
+  Set<String> writtenOff() {
+    Map<CopyId, ShardState> newest = new HashMap<>();
+    for (ShardState state : known) {
+      for (CopyPlace place : state.getCopiesList()) {
+        newest.merge(
+            new CopyId(place.getNode(), state.getShard()),
+            state,
+            BinaryOperator.maxBy(comparingLong(ShardState::getVersion)));
+      }
+    }
+    Map<String, Boolean> off = new TreeMap<>();
+    newest.forEach(
+        (copy, state) ->
+            off.merge(
+                copy.node(),
+                state.getCopiesList().stream()
+                    .anyMatch(
+                        place -> place.getNode().equals(copy.node()) && place.getWrittenOff()),
+                Boolean::logicalAnd));
+    return Maps.filterValues(off, all -> all).keySet();
   }
 
   private Register layout(String store, int shards) {

@@ -45,7 +45,9 @@ final class CustodyLedger {
     NodeCustody.Builder next = kept.record().toBuilder();
     // A start that was logged by an older release gives no number of shards, and may still be
     // replayed here.
-    if (node.incarnation() == 1 && request.getShards() != 0) {
+    if (node.incarnation() == 1
+        && request.getShards() != 0
+        && !node.disk().record().getMayHaveRun()) {
       next.setLog(LogMark.getDefaultInstance());
     }
     // A node drops what it withdraws from its progress, which is no restore.

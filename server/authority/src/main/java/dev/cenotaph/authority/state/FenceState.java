@@ -395,7 +395,7 @@ public final class FenceState {
     epoch = new RecoveryEpoch(stamp(intent));
     controls.recovered(recover);
     nodes.recovered(recover, registry, intent.getAtMs());
-    shards.recovered(recover.getKnownShardsList(), revision);
+    shards.recovered(recover, revision);
     return Outcome.newBuilder();
   }
 

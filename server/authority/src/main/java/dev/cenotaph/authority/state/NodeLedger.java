@@ -156,6 +156,10 @@ final class NodeLedger {
     for (Registration store : registry.active().toList()) {
       for (Member member : registry.copiesOf(store).all()) {
         set(member, custody.recovered(get(member), log.position(), atMs));
+        if (recover.getBehind()) {
+          RecoveryEpoch.doubtEmptyLog(member, get(member), recover.getRunningList())
+              .ifPresent(node -> set(member, node));
+        }
       }
     }
     // Each of a node's copies may hold its lease.

@@ -6,9 +6,12 @@ import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 
 /** The period since the authority's last recovery, or since its first start. */
@@ -29,6 +32,24 @@ record RecoveryEpoch(Stamp began) {
   /** Whether the incarnation has yet to compare its progress with the recovered record. */
   boolean follows(Incarnation from) {
     return from.getEra() < number();
+  }
+
+  /**
+   * A copy whose log is not on record may have taken writes all the same, so an empty log must not
+   * pass for its first. One that shows fences has kept the folder which its log is in.
+   */
+  static Optional<NodeState> doubtEmptyLog(
+      Member member, NodeState node, List<FenceCopyReply> running) {
+    NodeCustody kept = node.kept().record();
+    if (!kept.getLog().equals(LogMark.getDefaultInstance())
+        || running.stream()
+            .filter(answer -> CopyId.of(answer.getFrom()).equals(member.id()))
+            .anyMatch(answer -> answer.getHead().getPosition() > 0)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        node.keeping(kept.toBuilder().clearLog())
+            .on(node.disk().record().toBuilder().setMayHaveRun(true)));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.SavedShards;
 import dev.cenotaph.protocol.v1.CopyPlace;
@@ -85,8 +86,9 @@ final class ShardLedger {
   }
 
   /** Rebuilds every state, above {@code number}, from those that the survivors know. */
-  void recovered(List<ShardState> known, long number) {
-    ShardRecovery recovery = new ShardRecovery(known, number);
+  void recovered(Recover recover, long number) {
+    ShardRecovery recovery =
+        new ShardRecovery(recover.getKnownShardsList(), recover.getRunningList(), number);
     book.stores()
         .forEach(
             (store, old) -> {

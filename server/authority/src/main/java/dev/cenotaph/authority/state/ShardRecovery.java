@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,9 +20,10 @@ import java.util.stream.Stream;
  * and ids that match nothing only make a takeover wait for more copies, or stop.
  *
  * @param known states of any shards, from the copies and from the authority's disks and backup
+ * @param running the copies that answered the recovery
  * @param number above any version or epoch that the lost state can have reached
  */
-record ShardRecovery(List<ShardState> known, long number) {
+record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long number) {
   ShardState rebuild(ShardState held) {
     if (held.getCopiesCount() == 1) {
       return held.toBuilder().setVersion(number).build();
@@ -37,16 +39,37 @@ record ShardRecovery(List<ShardState> known, long number) {
     // The last known primary stays first.
     Set<String> order = new LinkedHashSet<>();
     newestFirst.forEach(member -> order.add(member.getNode()));
-    order.addAll(nodes);
+    boolean raising = order.size() == 1 && stillAlone(order.iterator().next(), held);
+    if (!raising) {
+      order.addAll(nodes);
+    }
     ShardState.Builder state =
         ShardState.newBuilder()
             .setShard(held.getShard())
             .setVersion(number)
             .setEpoch(number)
-            .setAnyPair(true)
+            .setAnyPair(!raising)
             .addAllCopies(held.getCopiesList());
     order.forEach(node -> state.addInSync(ids(node, newestFirst)));
     return state.build();
+  }
+
+  /**
+   * Whether a raise had yet to bring a second copy in, given that no known set names one. A
+   * takeover needs both of the others, so every copy must have answered, and the first must
+   * remember the raise.
+   */
+  private boolean stillAlone(String first, ShardState held) {
+    List<FenceCopyReply> answers =
+        running.stream().filter(answer -> answer.getFrom().getShard() == held.getShard()).toList();
+    return held.getCopiesList().stream()
+            .allMatch(
+                place ->
+                    answers.stream().anyMatch(a -> a.getFrom().getNode().equals(place.getNode())))
+        && answers.stream()
+            .filter(answer -> answer.getFrom().getNode().equals(first))
+            .flatMap(answer -> answer.getKnown().getStatesList().stream())
+            .anyMatch(state -> state.getCopiesCount() > 1);
   }
 
   /** An earlier recovery may have listed the node with no ids, which must not hide older ones. */

@@ -3,12 +3,16 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.recovery.Survivors.Result;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -173,6 +177,54 @@ class RebuildTest {
     control(result, Control.newBuilder().setConfirmHolds(true));
     control(result, Control.newBuilder().setExpire(true));
     assertThat(result.state().view().subject("ann").getErased()).isTrue();
+  }
+
+  @Test
+  void fencesThatOnlyAnExternalStoreHasReturnInTheirOldPlaces() throws IOException {
+    Timeline old = now.copy();
+    now.erase("ann").erase("bo").reopen("ann").erase("cy");
+    found.mirrors.add(new Database(now.view()));
+
+    assertThat(found.backup(old).recover().state().head()).isEqualTo(now.view().head());
+  }
+
+  @Test
+  void anExternalStoresErasureOfAHeldSubjectWaitsForTheHold() throws IOException {
+    found.mirrors.add(new Database(now.copy().erase("ann").erase("bo").view()));
+
+    Result result = found.disk("a", now.hold("ann")).recover();
+
+    assertThat(result.state().view().subject("bo").getErased()).isTrue();
+    assertThat(result.state().view().subject("ann").getErased()).isFalse();
+    assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
+  }
+
+  /** It lists one subject on each page. */
+  private record Database(View view) implements Mirrored {
+    @Override
+    public String name() {
+      return "bank-0";
+    }
+
+    @Override
+    public LogHead mirrored() {
+      return view.head();
+    }
+
+    @Override
+    public MirrorPage listMirrored(String cursor) {
+      long position = cursor.isEmpty() ? view.position() : Long.parseLong(cursor);
+      String subject = view.fences(position - 1, 1).get(0).getSubject();
+      Act last = Iterables.getLast(view.history(subject));
+      return MirrorPage.newBuilder()
+          .addEntries(
+              MirrorPage.Entry.newBuilder()
+                  .setSubject(subject)
+                  .setGeneration(last.generation())
+                  .setPosition(last.position()))
+          .setNext(position == 1 ? "" : Long.toString(position - 1))
+          .build();
+    }
   }
 
   private static void control(Result result, Control.Builder control) {

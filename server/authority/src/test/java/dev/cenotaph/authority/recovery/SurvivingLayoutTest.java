@@ -45,6 +45,20 @@ class SurvivingLayoutTest {
     assertLayout(RAISED, SOLE, List.of(), List.of("ledger-1", "ledger-2"));
   }
 
+  @Test
+  void aWriteOffCountsIfTheNewestStateOfItsShardShowsIt() {
+    ShardState.Builder older = ShardState.newBuilder().setVersion(4);
+    older.addCopiesBuilder().setNode("ledger-0").setWrittenOff(true);
+    older.addCopiesBuilder().setNode("ledger-1");
+    ShardState.Builder newer = ShardState.newBuilder().setVersion(7);
+    newer.addCopiesBuilder().setNode("ledger-0");
+    newer.addCopiesBuilder().setNode("ledger-1").setWrittenOff(true);
+    List<ShardState> known = List.of(newer.build(), older.build());
+
+    assertThat(new SurvivingLayout(List.of(), List.of(), known, List.of()).writtenOff())
+        .containsExactly("ledger-1");
+  }
+
   private static void assertLayout(
       StoreSpec expected, StoreSpec configured, List<ShardState> known, List<String> newcomers) {
     var layout = new SurvivingLayout(List.of(configured), List.of(BACKED_UP), known, newcomers);

@@ -18,6 +18,7 @@ final class Survivors implements AutoCloseable {
 
   final List<Image> images = new ArrayList<>();
   final List<Chain> stores = new ArrayList<>();
+  final List<Mirrored> mirrors = new ArrayList<>();
   final List<Mark> marks = new ArrayList<>();
   private final List<Image> opened = new ArrayList<>();
   private final Path dir;
@@ -63,7 +64,7 @@ final class Survivors implements AutoCloseable {
     Rebuild rebuild =
         new Rebuild(new Histories(sources, stores, marks), Set.of(overruled), this::empty);
     era += 1L << 40;
-    rebuild.merge(Recover.newBuilder().setRevision(era), "olga");
+    rebuild.merge(Recover.newBuilder().setRevision(era), "olga", mirrors);
     return new Result(rebuild.state(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }
 

@@ -100,6 +100,32 @@ class RecoveryEpochTest {
   }
 
   @Test
+  void anEmptyLogPassesForAStoresFirstOnlyIfNoStartCanHaveBeenLost() throws IOException {
+    Recover.Builder recover = Recover.newBuilder().setRevision(2000).setBehind(true);
+    register("wiped");
+    register("kept");
+    FenceCopyReply.Builder kept = recover.addRunningBuilder();
+    kept.getFromBuilder().setNode("kept-0");
+    kept.getHeadBuilder().setPosition(1);
+    apply(Change.newBuilder().setRecover(recover));
+    register("new");
+    apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(3000)));
+
+    assertThat(anyLogPasses("wiped-0")).isFalse();
+    assertThat(anyLogPasses("kept-0")).isTrue();
+    assertThat(anyLogPasses("new-0")).isTrue();
+  }
+
+  private void register(String store) throws IOException {
+    apply(Change.newBuilder().setRegister(Register.newBuilder().setStore(store).setShards(1)));
+  }
+
+  private boolean anyLogPasses(String node) throws IOException {
+    var request = StartRequest.newBuilder().setNode(node).setBootId(7).setShards(1);
+    return apply(Change.newBuilder().setStart(request)).getStarted().getCustody().hasLog();
+  }
+
+  @Test
   void nobodyIsErasedUntilTheHoldsAreConfirmed() throws IOException {
     Change.Builder erase = Change.newBuilder();
     erase.getEraseBuilder().addSubjectsBuilder().setSubject("bo").setExpectedGeneration(1);

@@ -74,6 +74,26 @@ class ShardRecoveryTest {
   }
 
   @Test
+  void aFirstCopyThatNoOtherHasJoinedStaysTheOnlyMemberIfAllThreeSaySo() {
+    ShardState raising =
+        known(5, process("bank-0", 1)).toBuilder()
+            .addAllCopies(book().state("bank", 0).getCopiesList())
+            .build();
+    Recover.Builder recover = Recover.newBuilder().setRevision(LEAP).addKnownShards(raising);
+    for (int node = 0; node < 3; node++) {
+      recover.addRunningBuilder().getFromBuilder().setNode("bank-" + node).setShard(0);
+    }
+    recover.getRunningBuilder(0).getKnownBuilder().addStates(raising);
+
+    apply(Change.newBuilder().setRecover(recover));
+    assertThat(book().state("bank", 0).getInSyncList()).containsExactly(process("bank-0", 1));
+    assertThat(book().state("bank", 0).getAnyPair()).isFalse();
+
+    apply(Change.newBuilder().setRecover(recover.setRevision(2 * LEAP).removeRunning(2)));
+    assertThat(book().state("bank", 0).getInSyncList()).hasSize(3);
+  }
+
+  @Test
   void aSoleCopyCarriesOn() {
     ShardState before = book().state("notes", 0);
 

@@ -24,6 +24,8 @@ import org.rocksdb.RocksDBException;
 final class Dispatcher {
   private static final byte[] EVERY_KEY = {};
   private static final byte[] DELIVERED_THROUGH = {1};
+  private static final byte LOGGED = 1;
+  private static final int UNLOGGED_AT_ONCE = 4096;
   private static final long NONE_WAITING = Long.MAX_VALUE;
   private static final long IDS_BETWEEN_FLOORS = 1024;
 
@@ -114,6 +116,19 @@ final class Dispatcher {
     }
     List<Long> found = exhausted;
     exhausted = new ArrayList<>();
+    return found;
+  }
+
+  List<Long> unlogged(long after) throws RocksDBException {
+    List<Long> found = new ArrayList<>();
+    try (Scanner dead = tables.dead().inOrder()) {
+      boolean more = dead.seek(EVERY_KEY, JobTables.idKey(after + 1));
+      for (; more && found.size() < UNLOGGED_AT_ONCE; more = dead.next()) {
+        if (dead.value().length == 0) {
+          found.add(JobTables.id(dead.key()));
+        }
+      }
+    }
     return found;
   }
 
@@ -251,7 +266,7 @@ final class Dispatcher {
     Job job = tables.job(id);
     if (job != null) {
       save(new Job(job.withDeliveries(QueueEngine.MAX_DELIVERIES).row(), true));
-      batch.value(0);
+      batch.value(1).put(LOGGED);
       batch.put(tables.dead(), JobTables.idKey(id));
       anyDead = true;
       leases.remove(id);

@@ -20,7 +20,8 @@ import org.rocksdb.RocksDBException;
  * @param records each {@link Job}, by id
  * @param bySubject each job's generation and key, by subject and id. In id order, a sweep's deletes
  *     run through the records rather than jumping about in them.
- * @param dead the ids of jobs that were made dead letters; the record has the last word
+ * @param dead the ids of jobs that were made dead letters; the record has the last word. The value
+ *     is empty unless the death is known to be in the log.
  * @param marks one entry: the highest id that has been handed out
  * @param keys finds jobs in {@code bySubject} by key
  */

@@ -94,6 +94,11 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
+  public List<Long> unloggedDeadLetters(long after) throws IOException {
+    return rocks.call(() -> dispatcher.unlogged(after));
+  }
+
+  @Override
   public void lead(LongUnaryOperator ids) {
     dispatcher.releaseTaken();
     idOfOffset = ids;

@@ -10,6 +10,8 @@ import com.google.common.base.Ticker;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.kv.Batch;
+import dev.cenotaph.engines.kv.Rocks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,6 +119,29 @@ class QueueEngineTest extends RowEngineContract {
 
       queue.apply(List.of(new Change.Ack(3, 1), new Change.Ack(4, 2)));
       assertThat(queue.deadLetters("", 10, SHOW_ALL).rows()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDeadLetterOfAnEarlierReleaseIsOfferedUntilTheLogHasIt() throws Exception {
+    try (QueueEngine queue = open(data)) {
+      enqueue(queue, "ann", 1, 2);
+      exhaust(queue);
+      assertThat(queue.unloggedDeadLetters(0)).isEmpty();
+      queue.flush();
+    }
+    try (Rocks rocks = new Rocks(data, JobTables.FAMILIES);
+        Batch batch = rocks.newBatch()) {
+      batch.value(0);
+      batch.put(JobTables.of(rocks).dead(), JobTables.idKey(2));
+      batch.write();
+      rocks.flush();
+    }
+    try (QueueEngine queue = open(data)) {
+      assertThat(queue.unloggedDeadLetters(0)).containsExactly(2L);
+
+      queue.apply(List.of(new Change.DeadLetter(9, 2)));
+      assertThat(queue.unloggedDeadLetters(0)).isEmpty();
     }
   }
 

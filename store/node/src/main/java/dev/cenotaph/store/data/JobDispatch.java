@@ -65,7 +65,17 @@ final class JobDispatch {
         () -> {
           queue.lead(idOfOffset);
           deadLetters = log;
+          logOldDeadLetters(0);
         });
+  }
+
+  /** Otherwise a restore or another copy would hand them out again. The next spell goes on. */
+  private void logOldDeadLetters(long after) {
+    List<Long> old = Io.call(() -> queue.unloggedDeadLetters(after));
+    if (!old.isEmpty()) {
+      logged = deadLetters.log(old);
+      var unused = logged.thenRunAsync(() -> logOldDeadLetters(old.get(old.size() - 1)), loop);
+    }
   }
 
   CompletableFuture<List<StoredRow>> take(

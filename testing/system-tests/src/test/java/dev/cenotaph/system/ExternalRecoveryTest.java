@@ -1,0 +1,106 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.path;
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.cli.Cenotaph;
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.redis.TestRedis;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A recovery of the authority in which an external store, or its agent, has the only fences. */
+class ExternalRecoveryTest {
+  private static final String CACHE = "cache-0";
+
+  @TempDir Path dir;
+
+  @Test
+  void theAgentShowsItsFencesWhileRedisIsDownAndRedisItsOwnOnceTheAgentsAreLost() throws Exception {
+    TestRedis.assumeInstalled();
+    Path config = dir.resolve("cache.json");
+    Path topology =
+        Files.writeString(
+            dir.resolve("topology.json"),
+            "{\"stores\": [{\"name\": \"cache\", \"kind\": \"external\"}]}");
+    try (TestRedis redis = new TestRedis(dir, true);
+        TestCluster cluster = TestCluster.up(dir.resolve("cluster"), Topology.read(topology))) {
+      Json.MAPPER.writeValue(config.toFile(), redis.config());
+      try (AgentProcess agent =
+          new AgentProcess(cluster, CACHE, Cenotaph.class, "redis", "agent", config.toString())) {
+        agent.awaitReady();
+        eraseAndReopen(cluster);
+        redis.close();
+        recoverFromNothing(cluster, () -> {});
+        assertGenerations(cluster);
+
+        redis.crash();
+        cluster.awaitComplete(cluster.erase("cy"));
+        agent.kill();
+        loseFences(cluster, CACHE);
+        recoverFromNothing(cluster, agent::start);
+        assertGenerations(cluster);
+        agent.awaitReady();
+        cluster.awaitComplete(cluster.erase("di"));
+      }
+    }
+  }
+
+  @Test
+  void postgresGivesItsFencesBackUnderTheirOldIds() throws Exception {
+    try (PostgresStage stage = new PostgresStage(dir)) {
+      TestCluster cluster = stage.cluster;
+      eraseAndReopen(cluster);
+      stage.killAgent();
+      loseFences(cluster, PostgresStage.NODE);
+      recoverFromNothing(cluster, stage::startAgent);
+
+      assertGenerations(cluster);
+      stage.awaitOpen();
+      assertThat(cluster.awaitComplete("2").get("subject").asText()).isEqualTo("bo");
+    }
+  }
+
+  private static void eraseAndReopen(TestCluster cluster) {
+    cluster.awaitComplete(cluster.erase("ann"));
+    cluster.awaitComplete(cluster.erase("bo"));
+    cluster.operate("POST", path("ann") + "/reopen", Map.of()).expect(200);
+    cluster.awaitComplete(cluster.erase("last"));
+  }
+
+  private static void loseFences(TestCluster cluster, String agent) throws IOException {
+    FileTrees.delete(cluster.layout.folder(agent).log());
+  }
+
+  private static void assertGenerations(TestCluster cluster) {
+    assertThat(cluster.look(path("ann")).text("generation")).isEqualTo("3");
+    assertThat(cluster.look(path("bo")).text("generation")).isEqualTo("2");
+  }
+
+  /** The agent is started once the authority is gone, so that it can fetch nothing. */
+  private void recoverFromNothing(TestCluster cluster, Io.Action startAgent) throws IOException {
+    for (String node : List.of("authority-0", "authority-1", "authority-2")) {
+      cluster.wipe(node);
+    }
+    startAgent.run();
+    for (String node : List.of("authority-1", "authority-2")) {
+      cluster.node(node).start();
+    }
+    for (String node : cluster.layout.nodes()) {
+      if (!node.equals("authority-0")) {
+        soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() != 0);
+      }
+    }
+    Hosts.command(Map.of(), 0, dir.resolve("cluster"), "recover", "authority-0", "--yes");
+    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
+  }
+}
