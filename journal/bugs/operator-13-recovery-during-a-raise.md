@@ -1,0 +1,26 @@
+# operator-13: a recovery during a raise stopped the shard
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+`store copies ledger 3`, and a recovery before the new copies were in sync. The shard stopped, and blamed two copies that never had a write.
+
+## Cause
+
+A recovery made every copy a member, of which any two might have committed. The new copies had no ids to match.
+
+## Fix
+
+The first copy stays the only member if no known state lists another, all three answered, and the first remembers the raise.
+A takeover needs both of the others, so one of them would have shown a later state.
+
+## Test
+
+`ShardRecoveryTest.aFirstCopyThatNoOtherHasJoinedStaysTheOnlyMemberIfAllThreeSaySo`.
+
+## Cost
+
+None. With a new copy named `--lost`, the shard still stops rather than guess.
