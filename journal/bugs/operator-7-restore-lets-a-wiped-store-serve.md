@@ -17,7 +17,8 @@ The recovered state took the store's next start for its first, at which any log 
 
 A recovery works out whether its state may lack commands: it does unless it is a disk that has every store's mark. If so, each copy
 whose log is not on record may have run, and an empty log stays out until `accept-loss`. That covers a store which the backup knew but
-had not seen start. A copy that shows fences is spared, since it has kept its log folder.
+had not seen start. A copy that kept running, or shows fences, is spared.
+The disk that a sole copy may have had is written off, with no id, so erasures name it and do not say `nothing_found`.
 
 ## Test
 
@@ -26,4 +27,8 @@ had not seen start. A copy that shows fences is spared, since it has kept its lo
 ## Cost
 
 A one-copy store that never took a write or saw an erasure, and that restarts during such a recovery, needs an `accept-loss` which
-loses nothing. The lost disk is not named, since no source has its id: see known-7.
+loses nothing. One that only never saw an erasure is listed with a disk that it may not have had.
+
+## What failed
+
+The first fix only kept the node out. The tester's script passed, but printed that the erasure still said `nothing_found`.

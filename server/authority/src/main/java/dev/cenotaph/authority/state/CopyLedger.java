@@ -81,7 +81,7 @@ record CopyLedger(
     long diskId = request.getDiskId();
     Registration store = copies.store();
     if (diskId != 0 && diskId != node.disk().id()) {
-      if (node.disk().id() == 0 && !member.writtenOff()) {
+      if (node.disk().id() == 0 && !member.writtenOff() && !mayReplace(copies, member, request)) {
         nodes.set(member, node.on(node.disk().record().toBuilder().setId(diskId)));
       } else {
         store = replace(copies, member, diskId, intent);
@@ -95,12 +95,21 @@ record CopyLedger(
         : wiped(new StoreCopies(store), member, request.getWipedDiskId(), intent);
   }
 
+  /** Whether a sole copy's first known disk may stand in for one that only a lost state knew. */
+  private boolean mayReplace(StoreCopies copies, Member member, StartRequest request) {
+    return nodes.get(member).disk().record().getMayHaveRun()
+        && copies.present(member.shard()).size() == 1
+        && request.getProgress().getBoundsCount() == 0;
+  }
+
   private Registration replace(StoreCopies copies, Member old, long diskId, Intent intent) {
     Stamp stamp = stamps.apply(intent);
     Copy copy = late(copies, old.copy().getPlace(), nodes.get(old).successor(), stamp);
     Member fresh = new Member(copies.store(), copy);
     NodeState node = nodes.get(fresh);
-    nodes.set(fresh, node.on(node.disk().record().toBuilder().setId(diskId)));
+    boolean mayHaveRun = nodes.get(old).disk().record().getMayHaveRun();
+    nodes.set(
+        fresh, node.on(node.disk().record().toBuilder().setId(diskId).setMayHaveRun(mayHaveRun)));
     Registration.Builder store = copies.store().toBuilder().addCopies(copy);
     if (!old.writtenOff()) {
       WrittenOff off =

@@ -36,7 +36,7 @@ record RecoveryEpoch(Stamp began) {
 
   /**
    * A copy whose log is not on record may have taken writes all the same, so an empty log must not
-   * pass for its first. One that shows fences has kept the folder which its log is in.
+   * pass for its first. One that kept running, or shows fences, has kept its log's folder.
    */
   static Optional<NodeState> doubtEmptyLog(
       Member member, NodeState node, List<FenceCopyReply> running) {
@@ -44,7 +44,8 @@ record RecoveryEpoch(Stamp began) {
     if (!kept.getLog().equals(LogMark.getDefaultInstance())
         || running.stream()
             .filter(answer -> CopyId.of(answer.getFrom()).equals(member.id()))
-            .anyMatch(answer -> answer.getHead().getPosition() > 0)) {
+            .anyMatch(
+                answer -> answer.getHead().getPosition() > 0 || answer.getFrom().getNumber() > 0)) {
       return Optional.empty();
     }
     return Optional.of(

@@ -114,6 +114,10 @@ class RecoveryEpochTest {
     assertThat(anyLogPasses("wiped-0")).isFalse();
     assertThat(anyLogPasses("kept-0")).isTrue();
     assertThat(anyLogPasses("new-0")).isTrue();
+    assertThat(view().controls().events(Positions.range(1, view().controls().saved().getEvents())))
+        .filteredOn(event -> event.getType().equals("disk_written_off"))
+        .map(event -> event.getDetailsOrThrow("node"))
+        .containsExactly("wiped-0");
   }
 
   private void register(String store) throws IOException {
@@ -121,7 +125,7 @@ class RecoveryEpochTest {
   }
 
   private boolean anyLogPasses(String node) throws IOException {
-    var request = StartRequest.newBuilder().setNode(node).setBootId(7).setShards(1);
+    var request = StartRequest.newBuilder().setNode(node).setBootId(7).setShards(1).setDiskId(9);
     return apply(Change.newBuilder().setStart(request)).getStarted().getCustody().hasLog();
   }
 
