@@ -1,6 +1,8 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 
 /**
@@ -13,6 +15,11 @@ public interface Tombstones {
 
   /** Every later answer takes in the fence log up to here. */
   long position();
+
+  /** Every position so far, as a mark that a store may keep. */
+  default Positions positions() {
+    return Positions.range(1, position());
+  }
 
   default boolean cover(String subject, long generation) {
     return generation <= latest(subject);
@@ -29,6 +36,11 @@ public interface Tombstones {
       @Override
       public long position() {
         return fences.position();
+      }
+
+      @Override
+      public Positions positions() {
+        return PositionSeal.sealed(Tombstones.super.positions(), fences);
       }
     };
   }

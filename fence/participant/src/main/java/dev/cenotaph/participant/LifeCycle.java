@@ -149,20 +149,25 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private StartRequest startRequest() throws IOException {
     return introduction()
         .setLeaseMs(parts.lease.lengthMs())
+        .setSealed(true)
         .setProgress(parts.tools.engine().progress().toMessage())
         .setPurged((custody == null ? Positions.NONE : custody.purger().purged()).toMessage())
         .build();
   }
 
   private void incarnate(StartRequest request) {
-    Positions own = Positions.from(request.getProgress());
     parts.calls.call(
         member -> env.link().start(member, request),
         reply -> {
           switch (reply.getStanding()) {
-            case CURRENT ->
-                new Reminders(parts.tools)
-                    .rewound(own, reply, back -> survey(own.minus(back), reply));
+            case CURRENT -> {
+              Positions own =
+                  reply.getForeignProgress()
+                      ? Positions.NONE
+                      : Positions.from(request.getProgress());
+              new Reminders(parts.tools)
+                  .rewound(own, reply, back -> survey(own.minus(back), reply));
+            }
             case SUPERSEDED ->
                 parts.ownership.ifStillHeld(
                     () ->

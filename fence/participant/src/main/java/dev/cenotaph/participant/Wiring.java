@@ -114,6 +114,7 @@ final class Wiring {
             surveyor,
             drain,
             budget,
-            counts);
+            counts,
+            fences);
   }
 }

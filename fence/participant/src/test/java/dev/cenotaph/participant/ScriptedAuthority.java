@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -140,6 +141,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setStanding(Standing.CURRENT)
             .setIncarnation(request.getReplaces() < 0 ? incarnation : ++incarnation)
             .setEra(era)
+            .setForeignProgress(!PositionSeal.fits(Positions.from(request.getProgress()), log, era))
             .setShard(shard)
             .setRegisteredAt(recoveredAt)
             .setConfirmed(confirmed.toMessage())

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.recovery.AuthorityRecovery;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.Json;
@@ -316,6 +317,38 @@ class AuthorityRecoveryTest {
     cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).expect(423);
     cluster.awaitComplete(cluster.erase("bo"));
     cluster.awaitCount(LEDGER, "ann", 1);
+  }
+
+  @Test
+  void anIdThatIsGivenOutAgainInheritsNothingFromOldDataOrBackups() throws IOException {
+    cluster.awaitComplete(cluster.erase("ann"));
+    Hosts.command(Map.of(), 0, dir, "backup", LEDGER);
+    Hosts.command(Map.of(), 0, dir, "scrub", LEDGER);
+    Path oldData = cluster.copyDisk(LEDGER);
+    wipeAuthority();
+    for (String store : List.of(LEDGER, COPY)) {
+      cluster.node(store).kill();
+      FileTrees.delete(cluster.node(store).folder().log().resolve("fences"));
+      cluster.node(store).start();
+      awaitListening(store);
+    }
+    run(0, "recover", "authority-0");
+    run(0, "hold", "confirm");
+    assertThat(cluster.erase("bo")).isEqualTo("1");
+    cluster.awaitComplete("1");
+
+    cluster.swapDisk(LEDGER, oldData);
+    cluster.restart(LEDGER);
+
+    assertThat(cluster.firstCount(LEDGER, "bo")).isZero();
+    soon().until(() -> ledgerBackups().size() == 1);
+    assertThat(ledgerBackups().get(0).path("scrubbed_at").isTextual()).isFalse();
+    Hosts.command(Map.of(), 0, dir, "scrub", LEDGER);
+    soon().until(() -> ledgerBackups().get(0).path("scrubbed_at").isTextual());
+  }
+
+  private JsonNode ledgerBackups() {
+    return cluster.look("/v1/erasures/1/certificate").json().at("/stores/ledger/backups");
   }
 
   /** Copies the disks by hand, makes changes, and puts the copies back. */

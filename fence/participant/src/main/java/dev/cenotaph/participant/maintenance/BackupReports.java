@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.maintenance;
 
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -19,7 +20,10 @@ final class BackupReports {
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(10);
 
-  private record Listing(List<BackupCatalog.Entry> entries, List<BackupCatalog.Deletion> deleted) {}
+  private record Listing(
+      List<BackupCatalog.Entry> entries,
+      List<BackupCatalog.Entry> vouched,
+      List<BackupCatalog.Deletion> deleted) {}
 
   private final MaintenanceContext context;
   private final Worker worker;
@@ -67,19 +71,32 @@ final class BackupReports {
   private void begin(CompletableFuture<Void> done) {
     busy = true;
     next = null;
-    worker.call(this::list, listing -> send(listing, done), error -> failed(error, done));
+    long era = context.receipts().era();
+    worker.call(() -> list(era), listing -> send(listing, done), error -> failed(error, done));
   }
 
   /**
    * Reads the deletions after the backups, so that one deleted in between is not reported as
    * present.
    */
-  private Listing list() throws IOException {
-    return new Listing(catalog.backups(), catalog.deleted());
+  private Listing list(long era) throws IOException {
+    List<BackupCatalog.Entry> entries = catalog.backups();
+    return new Listing(
+        entries, entries.stream().map(entry -> vouched(entry, era)).toList(), catalog.deleted());
+  }
+
+  private BackupCatalog.Entry vouched(BackupCatalog.Entry backup, long era) {
+    return new BackupCatalog.Entry(
+        backup.id(),
+        backup.takenAtMs(),
+        backup.expiresAtMs(),
+        PositionSeal.vouched(backup.swept(), context.fences(), era),
+        PositionSeal.vouched(backup.purged(), context.fences(), era),
+        backup.scrubbedAtMs());
   }
 
   private void send(Listing listing, CompletableFuture<Void> done) {
-    BackupList now = known.update(listing.entries, listing.deleted, context.loop().epochMillis());
+    BackupList now = known.update(listing.vouched, listing.deleted, context.loop().epochMillis());
     Runnable recorded =
         () -> {
           done.complete(null);

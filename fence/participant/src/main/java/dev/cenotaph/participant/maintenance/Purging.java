@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.DutyCycle;
 import dev.cenotaph.participant.Purger;
@@ -171,7 +172,8 @@ final class Purging {
     worker.run(
         () -> {
           context.fences().sync();
-          purger.purge(swept, Tombstones.of(context.fences()), cycle);
+          purger.purge(
+              PositionSeal.sealed(swept, context.fences()), Tombstones.of(context.fences()), cycle);
         },
         () -> {
           long tookNanos = loop.nanos() - beganAt;

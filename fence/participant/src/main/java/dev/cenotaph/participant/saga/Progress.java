@@ -69,6 +69,12 @@ final class Progress {
     savedAt = loop.nanos();
   }
 
+  /** Forgets the positions beyond the node's fence log, which a recovery may give out again. */
+  void keepThrough(long position) {
+    Positions beyond = ProgressMark.withoutAny(verified).minus(Positions.range(1, position));
+    verified = verified.minus(beyond);
+  }
+
   /** Takes in the authority's era. Only a store that can keep rows needs its mark. */
   void noteEra(StartReply record) {
     unmarkedEra = ProgressMark.ERA.in(verified) == record.getEra() ? 0 : record.getEra();
@@ -91,7 +97,7 @@ final class Progress {
   void markOwner(long owner, Runnable then) {
     verified = ProgressMark.OWNER.with(verified, owner);
     Positions marked = verified;
-    tools.commitWorker().run(() -> tools.engine().commit(marked), then, error -> then.run());
+    tools.commitWorker().run(() -> tools.commit(marked), then, error -> then.run());
   }
 
   Positions positions() {
@@ -135,7 +141,7 @@ final class Progress {
     tools
         .commitWorker()
         .run(
-            () -> tools.engine().commit(saving),
+            () -> tools.commit(saving),
             () -> {
               receipts.verified(swept.plus(riders).minus(held).minus(distrusted));
               then.run();
@@ -194,7 +200,7 @@ final class Progress {
     tools
         .commitWorker()
         .run(
-            () -> tools.engine().commit(left),
+            () -> tools.commit(left),
             () -> {},
             error -> LOG.warn("Cannot save {}: {}", what, error.toString()));
   }

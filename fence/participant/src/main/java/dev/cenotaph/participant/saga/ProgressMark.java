@@ -3,6 +3,7 @@ package dev.cenotaph.participant.saga;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 
@@ -30,7 +31,10 @@ public enum ProgressMark {
 
   /** The positions of the fence log alone. */
   public static Positions withoutAny(Positions progress) {
-    return progress.minus(OWNER.range()).minus(ERA.range()).minus(REPAIR.range());
+    return PositionSeal.without(progress)
+        .minus(OWNER.range())
+        .minus(ERA.range())
+        .minus(REPAIR.range());
   }
 
   /** The {@link #OWNER} that one incarnation leaves. Another copy's snapshot has another. */

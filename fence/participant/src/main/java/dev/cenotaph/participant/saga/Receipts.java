@@ -132,6 +132,11 @@ public final class Receipts {
     return confirmed;
   }
 
+  /** Rises with each recovery of the authority. */
+  public long era() {
+    return from.getEra();
+  }
+
   /** Makes sure that no confirmation made before a find reaches the authority after it. */
   public void withdraw(Positions positions) {
     loop.checkOnLoop();

@@ -157,6 +157,7 @@ public final class Saga {
   public void rejoin(StartReply record, Incarnation self) {
     Positions confirmed = Positions.from(record.getConfirmed());
     taken = taken.minus(progress.positions().minus(confirmed));
+    progress.keepThrough(fences.position());
     quarantine.add(Quarantine.owed(record).minus(progress.positions()));
     incarnation = self.getNumber();
     receipts.speakAs(self, confirmed);

@@ -1,13 +1,16 @@
 package dev.cenotaph.participant.saga;
 
 import com.google.common.collect.Lists;
+import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.gate.Drain;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,7 +40,13 @@ public final class SweepPass {
       Surveyor surveyor,
       Drain drain,
       SweepBudget budget,
-      SweepCounts counts) {}
+      SweepCounts counts,
+      FenceLog fences) {
+    /** Commits the engine, with progress that counts only for this fence log. */
+    void commit(Positions progress) throws IOException {
+      engine.commit(PositionSeal.sealed(progress, fences));
+    }
+  }
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
   private record Swept(long[] removed, long nanos, long atMs) {}
@@ -145,7 +154,7 @@ public final class SweepPass {
     }
     Positions soFar = progress.get();
     tools.commitWorker.run(
-        () -> tools.engine.commit(soFar),
+        () -> tools.commit(soFar),
         () -> {
           parts.addAll(Lists.partition(swept, SUBJECTS_PER_COUNT));
           verifyNext();

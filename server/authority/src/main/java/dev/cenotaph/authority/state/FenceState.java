@@ -236,7 +236,7 @@ public final class FenceState {
       }
     }
     return nodes
-        .start(member, request, atMs, () -> revision++)
+        .start(member, request, epoch.number(), atMs, () -> revision++)
         .setHead(log.head())
         .setEra(epoch.number())
         .setShard(shards.book().state(member.id()))

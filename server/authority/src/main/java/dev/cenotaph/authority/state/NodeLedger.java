@@ -7,6 +7,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -82,12 +83,14 @@ final class NodeLedger {
   }
 
   /** Runs {@code incarnated} if this makes a new incarnation. */
-  StartReply.Builder start(Member member, StartRequest request, long atMs, Runnable incarnated) {
+  StartReply.Builder start(
+      Member member, StartRequest request, long era, long atMs, Runnable incarnated) {
     NodeState node = nodes.get(member.number());
     int earlierLeaseMs = longestLeasesMs.getOrDefault(member.id().name(), 0);
     boolean current = isCurrent(node, request);
+    boolean foreign = request.getSealed() && !PositionSeal.fits(progress(request), log, era);
     if (!current && request.getReplaces() == node.incarnation()) {
-      node = custody.started(node.started(request.getBootId()), request, atMs);
+      node = custody.started(node.started(request.getBootId()), unsealed(request, era), atMs);
       nodes.set(member.number(), node);
       if (request.getLeaseMs() > earlierLeaseMs) {
         lengthen(Map.of(member.id().name(), request.getLeaseMs()));
@@ -100,7 +103,23 @@ final class NodeLedger {
         .setIncarnation(node.incarnation())
         .setEarlierLeaseMs(earlierLeaseMs)
         .setConfirmed(node.confirmed().toMessage())
+        .setForeignProgress(foreign)
         .setCustody(node.kept().record());
+  }
+
+  /** Leaves out what the node's files say of another history's erasures. */
+  private StartRequest unsealed(StartRequest request, long era) {
+    return request.getSealed()
+        ? request.toBuilder()
+            .setProgress(PositionSeal.vouched(progress(request), log, era).toMessage())
+            .setPurged(
+                PositionSeal.vouched(Positions.from(request.getPurged()), log, era).toMessage())
+            .build()
+        : request;
+  }
+
+  private static Positions progress(StartRequest request) {
+    return Positions.from(request.getProgress());
   }
 
   /** For a receipt from the copy's current incarnation. */

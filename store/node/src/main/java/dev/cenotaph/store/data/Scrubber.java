@@ -63,7 +63,7 @@ public final class Scrubber implements AutoCloseable {
               }
             });
     Backups backups = context.backups();
-    Positions erasures = Positions.range(1, tombstones.position());
+    Positions erasures = tombstones.positions();
     // A purge mark that came with the data knows nothing of rows that were put in behind the gate.
     Predicate<Backup> clean =
         backup -> backup.scrubs() > 0 ? backup.purged().containsAll(erasures) : erasures.isEmpty();
