@@ -27,6 +27,12 @@ record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> wi
         .toList();
   }
 
+  /** The disks of the latest era. */
+  List<Image> current() {
+    long era = images.stream().mapToLong(Image::era).max().orElse(0);
+    return standing().stream().filter(image -> !image.isBackup() && image.era() == era).toList();
+  }
+
   /** Whether a state has applied every command that another has. */
   static boolean continues(View later, View earlier) {
     Mark mark = earlier.controls().saved().getMark();

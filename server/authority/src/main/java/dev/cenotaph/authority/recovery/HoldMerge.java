@@ -128,6 +128,23 @@ final class HoldMerge {
     notes.add("Another copy erased %s, who is held. That erasure waits.".formatted(subject));
   }
 
+  /** Holds a subject, so that the operator decides whether an erasure goes ahead. */
+  void ask(String subject, Intent asked) {
+    String question =
+        "One history erased %s and another reopened them, in an unknown order. Lift this hold to erase them, or cancel the request first."
+            .formatted(subject);
+    state.salvage(
+        Salvage.newBuilder()
+            .addHolds(
+                Hold.newBuilder()
+                    .setSubject(subject)
+                    .setReason(question)
+                    .setPlacedBy("recovery")
+                    .setPlacedAtMs(System.currentTimeMillis())));
+    notes.add(question);
+    defer(subject, asked);
+  }
+
   private void salvageHolds() {
     Set<Identity> known = holds(state).map(Identity::of).collect(toSet());
     Set<Identity> active = new HashSet<>();

@@ -83,6 +83,11 @@ final class Image implements Chain, Closeable {
     return requireNonNull(committed);
   }
 
+  /** The state before anything was merged into it. */
+  View asLoaded() {
+    return requireNonNull(loaded);
+  }
+
   AuditState trail() {
     return audit.look(state -> state);
   }

@@ -112,6 +112,12 @@ final class Merge {
     return deferred;
   }
 
+  /** Erases a live subject. */
+  static void erase(Image image, String subject, Intent asked) {
+    append(image, List.of(fence(subject, image.view().subject(subject).getGeneration() + 1)));
+    name(image, image.length() - 1, List.of(asked));
+  }
+
   /**
    * Brings each subject up to its generation in an external store. Where the store kept a fence's
    * position, the fence gets that again if it is still free.

@@ -90,8 +90,23 @@ final class Rebuild {
     followed.forEach(image -> Merge.takeRequesters(state, image));
     Map<String, Intent> deferred = new LinkedHashMap<>();
     // The images come first, since they know who asked.
-    Maps.toMap(Iterables.filter(copies, copy -> !followed(copy)), state::sharedWith)
+    List<Chain> others = copies.stream().filter(copy -> !followed(copy)).toList();
+    LastWords words = new LastWords(state, others, histories.current());
+    Maps.toMap(others, state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
+    Map<String, Intent> undecided = new LinkedHashMap<>();
+    for (LastWords.Undone undone : words.undone()) {
+      String subject = undone.subject();
+      if (holds.protects(subject, state.view().subject(subject).getGeneration())) {
+        deferred.putIfAbsent(subject, undone.erasure());
+      } else if (undone.later()) {
+        Merge.erase(state, subject, undone.erasure());
+        notes.add(
+            "%s was erased after another history's reopening, and is again.".formatted(subject));
+      } else {
+        undecided.put(subject, undone.erasure());
+      }
+    }
     for (Mirrored mirror : mirrors) {
       deferred.putAll(Merge.reach(state, mirror, holds, notes));
     }
@@ -99,6 +114,8 @@ final class Rebuild {
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();
     deferred.forEach(holds::defer);
+    undecided.keySet().removeIf(subject -> state.view().subject(subject).getErased());
+    undecided.forEach(holds::ask);
     return longest;
   }
 

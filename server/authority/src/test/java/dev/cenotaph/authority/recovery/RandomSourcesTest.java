@@ -3,6 +3,7 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.audit.v1.StoredAction;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -169,6 +171,16 @@ class RandomSourcesTest {
     assertThat(result.acts(0, 999)).noneMatch(act -> act.by().equals(Timeline.GHOST));
     for (String subject : SUBJECTS) {
       long highest = tips().mapToLong(tip -> generation(tip.view(), subject)).max().orElseThrow();
+      List<Act> ends =
+          tips()
+              .flatMap(tip -> Streams.findLast(tip.view().history(subject).stream()).stream())
+              .toList();
+      if (highest % 2 == 1
+          && !ends.isEmpty()
+          && Collections.max(ends, Comparator.comparingLong(Act::atMs)).generation() % 2 == 0) {
+        // The erasure came after the other history's reopening.
+        highest++;
+      }
       if (generation(result, subject) != highest) {
         assertThat(generation(result, subject)).isLessThan(highest);
         assertThat(result.controls().holds().activeOn(subject)).isNotEmpty();

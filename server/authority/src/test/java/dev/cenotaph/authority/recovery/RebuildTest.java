@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery makes of sources that disagree, case by case. */
 class RebuildTest {
@@ -122,6 +124,31 @@ class RebuildTest {
     assertThat(result.state().view().history("ann")).map(Act::generation).containsExactly(2L, 3L);
     assertThat(result.state().view().subject("cy").getGeneration()).isEqualTo(3);
     assertThat(result.state().view().subject("di").getGeneration()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "ledger-0"})
+  void anErasureThatFollowsAnotherHistorysReopeningStands(String overruled) throws IOException {
+    Timeline lost = now.copy().erase("ann").reopen("ann");
+    now.erase("bo").erase("ann");
+
+    Result result = found.disk("a", now).store("ledger-0", lost).recover(overruled);
+
+    assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void theOperatorDecidesIfNothingShowsWhichCameLater() throws IOException {
+    Timeline lost = now.copy().erase("ann").reopen("ann");
+    now.erase("bo").erase("ann");
+
+    Result result = found.store("notes-0", now).store("ledger-0", lost).recover("ledger-0");
+
+    assertThat(result.notes()).anyMatch(note -> note.contains("ann") && note.contains("unknown"));
+    assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(3);
+    control(result, Control.newBuilder().setConfirmHolds(true));
+    control(result, Control.newBuilder().setLift(holds(result).activeOn("ann").get(0).getNumber()));
+    assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
   }
 
   @Test
