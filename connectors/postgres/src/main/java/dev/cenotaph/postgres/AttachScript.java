@@ -101,6 +101,7 @@ final class AttachScript {
       }
     }
     return script
+        + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
         + """
         INSERT INTO cenotaph.judged SELECT DISTINCT relation FROM cenotaph.member;

@@ -74,6 +74,10 @@ public final class Attachment {
     }
   }
 
+  static boolean isAttached(Sql sql) throws SQLException {
+    return sql.holds("SELECT to_regclass('cenotaph.state') IS NOT NULL");
+  }
+
   /** The format of what is in the database, or 0 if it is not attached. */
   private static int format(Sql sql) throws SQLException, IOException {
     if (sql.number("SELECT current_setting('server_version_num')::bigint") < OLDEST_SERVER) {
@@ -85,7 +89,7 @@ public final class Attachment {
     if (sql.holds("SELECT pg_is_in_recovery()")) {
       throw new IOException("The server is a standby, and stays closed until it is promoted");
     }
-    if (sql.holds("SELECT to_regclass('cenotaph.state') IS NULL")) {
+    if (!isAttached(sql)) {
       return 0;
     }
     int format = (int) sql.number("SELECT format FROM cenotaph.state");

@@ -16,7 +16,7 @@ import java.util.List;
  * time.
  */
 final class Database implements Closeable {
-  private static final int PATIENCE_S = 120;
+  static final int PATIENCE_S = 120;
 
   /** The tables are small or indexed, and a bitmap scan would read all of a huge subject. */
   private static final String AGENT_SETTINGS =
@@ -29,6 +29,12 @@ final class Database implements Closeable {
   private static final String LINEAGE =
       "SELECT concat_ws('-', cenotaph.epoch(), secret.xmin, repaired_at_ms)"
           + " FROM cenotaph.secret, cenotaph.state";
+
+  /** A promotion or a recovery to a point in time begins a new timeline, with files of its own. */
+  private static final String DROP_INHERITED_PURGE =
+      """
+      UPDATE cenotaph.state SET purged = '', purged_timeline = timeline
+      FROM left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) timeline WHERE purged_timeline <> timeline""";
 
   /** A connection for one purpose. */
   final class Link {
@@ -128,6 +134,7 @@ final class Database implements Closeable {
           sql.run(
               "UPDATE cenotaph.state SET position = 0, hash = '', progress = '' WHERE NOT "
                   + HAS_ITS_FENCES);
+          sql.run(DROP_INHERITED_PURGE);
           epoch = sql.number("SELECT cenotaph.epoch()");
           lineage = sql.texts(LINEAGE).get(0);
           return true;

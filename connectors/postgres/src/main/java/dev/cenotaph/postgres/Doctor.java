@@ -55,6 +55,9 @@ public final class Doctor {
                       .forEach((table, problem) -> found.add(new Finding(false, table, problem)));
                   found.addAll(changedRules(sql));
                   found.addAll(cycles(schema));
+                  found.addAll(unlistedOwners(schema));
+                  Subscriptions.stoppedBy(sql, schema)
+                      .forEach(name -> found.add(new Finding(false, name, Subscriptions.PROBLEM)));
                 }
                 found.addAll(
                     sql.list(
@@ -124,6 +127,28 @@ public final class Doctor {
         + " the role cenotaph_DATABASEOID in from there by password. If it asks for none, an agent that"
         + " is no superuser needs EXECUTE on dblink_connect_u. "
         + cause.getMessage();
+  }
+
+  /** Columns that refer to a subject's id, and that no rule takes for an owner or sets to null. */
+  private static List<Finding> unlistedOwners(Schema schema) {
+    List<Finding> findings = new ArrayList<>();
+    for (ForeignKey key : schema.foreignKeys) {
+      PersonalTable child = key.child();
+      List<String> named = new ArrayList<>();
+      if (child != null) {
+        child.links.forEach(link -> link.columns().forEach(column -> named.add(column.name())));
+      }
+      for (String subject : key.parent().rule.listed().subject()) {
+        int at = key.parentColumns().indexOf(subject);
+        if (at >= 0 && !key.parent().anonymizes() && !named.contains(key.childColumns().get(at))) {
+          String problem =
+              "refers to a subject by %s, which the file does not list, so such a row blocks that subject's erasure; add it to \"subject\"";
+          findings.add(
+              new Finding(false, key.childName(), problem.formatted(key.childColumns().get(at))));
+        }
+      }
+    }
+    return findings;
   }
 
   private static List<Finding> cycles(Schema schema) {

@@ -73,6 +73,10 @@ final class Faults {
     return faults;
   }
 
+  static StoreFault ofTheDatabase(String problem, boolean mayHoldErasedRows) {
+    return of(Kind.BROKEN_FENCE, "The database", problem, mayHoldErasedRows);
+  }
+
   static StoreFault of(Kind kind, String name, String problem, boolean mayHoldErasedRows) {
     return StoreFault.newBuilder()
         .setKind(kind)

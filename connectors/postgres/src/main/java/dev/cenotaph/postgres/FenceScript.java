@@ -56,7 +56,7 @@ final class FenceScript {
                 Quote.list(neededColumns(), column -> Quote.text(column.name())),
                 Quote.list(triggers.keySet(), Quote::text),
                 table.simple(),
-                format(policy()),
+                format(policy() + conflictPolicy()),
                 format(
                     Quote.join(
                         triggers.entrySet(),
@@ -104,14 +104,20 @@ final class FenceScript {
     return needed;
   }
 
-  /** Other tables' policies join this view, which reads beneath every policy and needs no grant. */
+  /**
+   * Other tables' policies join this view, which reads beneath every policy and needs no grant. It
+   * is empty for a role that could also name it, such as a member of pg_read_all_data.
+   */
   private String view() {
     Set<Column> columns = schema.joinedColumns(table);
     if (columns.isEmpty()) {
       return "";
     }
     columns.addAll(table.judgedColumns());
-    return "CREATE VIEW %s AS SELECT %s FROM %s;\n"
+    return """
+        CREATE VIEW %s AS SELECT %s FROM %s WHERE (SELECT NOT (has_schema_privilege('cenotaph_rules', 'USAGE')
+          AND row_security_active('cenotaph.secret'::regclass))) WITH CHECK OPTION;
+        """
         .formatted(table.object("rows"), Quote.list(columns, Column::sql), table.name);
   }
 
@@ -152,6 +158,17 @@ final class FenceScript {
                 VALIDATING);
   }
 
+  /** Policies are checked in the order of their names. See admit_conflict in judge.sql. */
+  private String conflictPolicy() {
+    return """
+        ;
+        CREATE POLICY cenotaph_conflict ON %1$s AS RESTRICTIVE FOR UPDATE
+        USING (CASE WHEN %1$s.xmax <> 0 AND (SELECT cenotaph_private.upserting())
+          THEN cenotaph_private.admit_conflict(%1$s.xmax, %2$s) ELSE true END)
+        WITH CHECK (true)"""
+        .formatted(MEMBER, TableFunctions.bestClaim(table, MEMBER));
+  }
+
   /** Triggers fire in the order of their names, and zzz_cenotaph must see the final row. */
   private Map<String, String> triggers() {
     Map<String, String> triggers = new LinkedHashMap<>();
@@ -183,6 +200,10 @@ final class FenceScript {
           "zzz_cen_anonymized",
           "BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s OR %s)".formatted(MEMBER, refilled, moved)
               + run);
+      String filled = Quote.any(table.nulled(), c -> "num_nulls(" + c.in("NEW") + ") = 0");
+      triggers.put(
+          "zzz_cen_inserted",
+          "BEFORE INSERT ON %s FOR EACH ROW WHEN (%s)".formatted(MEMBER, filled) + run);
       triggers.put("zzz_cen_deleted", "AFTER DELETE ON " + MEMBER + " FOR EACH ROW" + run);
     }
     String judge = " EXECUTE FUNCTION " + table.object("judge") + "()";
@@ -195,6 +216,12 @@ final class FenceScript {
       triggers.put(
           "zzz_cenotaph", "BEFORE INSERT OR UPDATE ON " + MEMBER + " FOR EACH ROW" + judge);
     }
+    triggers.put(
+        "zzz_cen_carried",
+        """
+        AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+        WHEN (current_setting('cenotaph.carried', true) <> '') EXECUTE FUNCTION %s()"""
+            .formatted(MEMBER, table.object("carried")));
     triggers.putAll(new KeyHolders(schema, table).triggers(MEMBER));
     return triggers;
   }

@@ -29,6 +29,18 @@ final class JoinKeys {
         %9$s
       FROM found JOIN cenotaph.fence USING (subject) ON CONFLICT (hash, subject, generation) DO %10$s""";
 
+  /** A key that {@link ErasureRecord} has put back has no position yet. */
+  private static final String RENEW =
+      """
+      UPDATE SET released = false, position = coalesce(nullif(k.position, 0), excluded.position)
+      WHERE k.released OR k.position = 0""";
+
+  /** A kept row still has a key that has passed on, and does not make it a shared one. */
+  private static final String SHARERS =
+      """
+      SELECT * FROM (%s) c WHERE c.subject = w.subject AND c.standing AND NOT (%s) AND NOT EXISTS (
+        SELECT FROM cenotaph.key r WHERE %s AND r.subject = c.subject AND r.generation = c.generation AND r.position > 0)""";
+
   /** The keys that erased subjects had left are recorded by now, or are someone else's. */
   private static final String FORGET_FORMER =
       "DELETE FROM cenotaph.former f USING w WHERE %s AND f.generation <= w.through AND NOT (%s)";
@@ -82,7 +94,7 @@ final class JoinKeys {
                 Quote.text(form.kind()),
                 true,
                 "max(position) OVER (PARTITION BY hash)",
-                "UPDATE SET released = false WHERE k.released"));
+                RENEW));
       }
       if (schema.mayShare(link) && done.add(List.of(form.kind(), types, Shares.anonymizes(link)))) {
         targets.run(
@@ -93,11 +105,12 @@ final class JoinKeys {
                 rows.joinedKeys(link),
                 link.present("k"),
                 claims.joinsLive(link, "k"),
-                "SELECT * FROM (%s) c WHERE c.subject = w.subject AND c.standing AND NOT (%s)"
-                    .formatted(claims.byJoin(link, "k"), claims.isLive("c")),
+                SHARERS.formatted(
+                    claims.byJoin(link, "k"), claims.isLive("c"), link.files("r", "k")),
                 Quote.text(form.shared().kind()),
                 Shares.anonymizes(link),
-                "position",
+                "coalesce(%s, position)"
+                    .formatted(Retention.ofErasure("position", "found", link.table())),
                 "NOTHING"));
       }
     }

@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that an erasure may have left in a joined table, because the join was not attached when it
- * swept. It recorded no keys for them, so counting again finds none, and would certify the table as
- * clean. They have no owner, and cannot be told from rows that never had one. So any such row is a
- * fault until the team has deleted it or vouched for the table.
+ * swept, or the table has been restored since. It recorded no keys for them, so counting again
+ * finds none, and would certify the table as clean. They have no owner, and cannot be told from
+ * rows that never had one. So any such row is a fault until the team has deleted it or vouched for
+ * the table.
  */
 final class LeftBehind {
   private static final String PROBLEM =
-      "has rows with no owner, which erasures may have left before its join was attached; delete"
+      "has rows with no owner, which erasures may have left before it was restored or joined; delete"
           + " them, or if they are no erased subject's, name the table in \"accept\", and attach again";
 
   private static final String TABLES =
@@ -51,7 +52,11 @@ final class LeftBehind {
     boolean foundBefore =
         format > 1 && sql.holds("SELECT ? IN (TABLE cenotaph.left_behind)", table.id);
     for (Link.Via link : table.viaLinks()) {
-      if (foundBefore || was == null || !was.has(link) || lostItsKeys(link, was)) {
+      if (foundBefore
+          || was == null
+          || was.oid() != table.oid
+          || !was.has(link)
+          || lostItsKeys(link, was)) {
         boolean nulled =
             (format == 1 || foundBefore)
                 && sql.holds(NULLED_ON_DELETE, table.oid, link.target().oid);
@@ -97,7 +102,7 @@ final class LeftBehind {
         .formatted(
             via.target().name,
             Claims.on(via, "t", "j"),
-            unrecorded("key", via.files("k", "t")),
+            unrecorded("key", "NOT k.released AND " + via.files("k", "t")),
             format < 3 ? "true" : unrecorded("former", via.files("k", "t")));
   }
 

@@ -59,11 +59,11 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private final Drain drain;
   private volatile Positions progress = Positions.NONE;
 
-  PostgresEngine(Database database, PostgresConfig config) throws IOException {
+  PostgresEngine(Database database, ErasureRecord record) throws IOException {
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.link("fences");
-    sweeps = new Sweeps(link);
+    sweeps = new Sweeps(link, record);
     drain = new Drain(link, published::get, () -> outdateSnapshots(link));
   }
 

@@ -2,8 +2,11 @@ package dev.cenotaph.postgres;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.Closer;
 import dev.cenotaph.agent.Agent;
 import dev.cenotaph.agent.SharedStore;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Identity;
@@ -15,6 +18,7 @@ import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,8 +28,14 @@ import java.util.Optional;
 /** An attached PostgreSQL database, as its agent sees it. */
 public final class PostgresStore implements SharedStore {
   private static final String REFUSALS =
-      "SELECT boot_id, id, subject, reason, expected, observed, at_ms FROM cenotaph.refusal"
-          + " ORDER BY id LIMIT 4096";
+      """
+      SELECT boot_id, id, subject, reason, expected, observed, at_ms FROM (
+        (TABLE cenotaph.refusal ORDER BY id LIMIT 4096) UNION ALL SELECT * FROM cenotaph_private.posted()) r""";
+
+  private static final String FORGET =
+      """
+      WITH gone AS (DELETE FROM cenotaph.refusal WHERE boot_id = ? AND id = ANY (?))
+      SELECT setval('cenotaph.post_taken', ?) WHERE ? = cenotaph.epoch()""";
 
   private final Database database;
   private final PostgresEngine engine;
@@ -33,18 +43,31 @@ public final class PostgresStore implements SharedStore {
   private final RowReader reader;
   private final Custody custody;
   private final String address;
+  private final KnownRules rules;
+  private final Closer parts;
 
-  private PostgresStore(PostgresConfig config, Database database) throws IOException {
-    this.database = database;
-    address = config.url().replaceFirst("[?].*", "");
-    engine = new PostgresEngine(database, config);
+  private PostgresStore(PostgresConfig config, String node, Disk disk, Closer parts)
+      throws IOException {
+    this.parts = parts;
+    ErasureRecord record = parts.register(new ErasureRecord(disk));
+    database = parts.register(new Database(config, node));
+    address = address(config);
+    rules = new KnownRules(disk, config);
+    database
+        .control()
+        .stepwise(
+            sql -> {
+              record.recall(sql);
+              return rules.follow(sql);
+            });
+    engine = new PostgresEngine(database, record);
     Unnameable unnameable = new Unnameable();
-    verifier = new PostgresVerifier(database, new Doctor(config), unnameable);
+    verifier = new PostgresVerifier(database, new Doctor(config), unnameable, rules);
     reader = new RowReader(database);
     custody =
         new Custody(
             new HeapScan(database, engine.sweeps(), unnameable),
-            new Rewrite(database, config.purgeByRewriting()),
+            new Rewrite(database, config.purgeByRewriting(), reader),
             new Backups(database.control()));
   }
 
@@ -55,17 +78,30 @@ public final class PostgresStore implements SharedStore {
     checkArgument(
         self.store().shards() == 1,
         "A PostgreSQL store has one shard; list each database as a store of its own");
-    return Agent.start(node, () -> open(config, self.node() + " of cluster " + self.clusterId()));
+    String name = self.node() + " of cluster " + self.clusterId();
+    Disk disk = new FolderDisk(Path.of(node.config().self().dataDir()));
+    return Agent.start(
+        node,
+        () -> {
+          Optional<SharedStore> unattached =
+              KnownRules.existOn(disk) ? UnattachedStore.open(config) : Optional.empty();
+          return unattached.isPresent() ? unattached.get() : open(config, name, disk);
+        });
   }
 
-  static PostgresStore open(PostgresConfig config, String node) throws IOException {
-    Database database = new Database(config, node);
+  /** The disk is the agent's own, which no restore of the database takes back. */
+  static PostgresStore open(PostgresConfig config, String node, Disk disk) throws IOException {
+    Closer parts = Closer.create();
     try {
-      return new PostgresStore(config, database);
+      return new PostgresStore(config, node, disk, parts);
     } catch (IOException e) {
-      database.close();
+      parts.close();
       throw e;
     }
+  }
+
+  static String address(PostgresConfig config) {
+    return config.url().replaceFirst("[?].*", "");
   }
 
   @Override
@@ -87,6 +123,8 @@ public final class PostgresStore implements SharedStore {
   public void check() throws IOException {
     try {
       database.check();
+      database.control().stepwise(rules::follow);
+      reader.dropAbandoned();
     } finally {
       if (database.rewound()) {
         engine.revoke();
@@ -132,8 +170,8 @@ public final class PostgresStore implements SharedStore {
   @Override
   public void forget(RefusalBatch shipped) throws IOException {
     long[] ids = shipped.getRefusalsList().stream().mapToLong(Refusal::getSequence).toArray();
-    String delete = "DELETE FROM cenotaph.refusal WHERE boot_id = ? AND id = ANY (?) RETURNING id";
-    database.control().transaction(sql -> sql.texts(delete, shipped.getBootId(), ids));
+    long boot = shipped.getBootId();
+    database.control().transaction(sql -> sql.texts(FORGET, boot, ids, ids[0], boot));
   }
 
   @Override
@@ -144,6 +182,7 @@ public final class PostgresStore implements SharedStore {
   @Override
   public String lastBeat() throws IOException {
     String read = "SELECT concat(pg_sequence_last_value('cenotaph.heartbeat'))";
+    database.control().stepwise(rules::follow);
     return database.control().stepwise(sql -> sql.texts(read)).get(0);
   }
 
@@ -159,6 +198,6 @@ public final class PostgresStore implements SharedStore {
 
   @Override
   public void close() throws IOException {
-    database.close();
+    parts.close();
   }
 }

@@ -37,11 +37,12 @@ final class PostgresVerifier implements Inspector {
   private final Doctor doctor;
   private final Surveyor surveyor;
 
-  PostgresVerifier(Database database, Doctor doctor, Unnameable unnameable) throws IOException {
+  PostgresVerifier(Database database, Doctor doctor, Unnameable unnameable, KnownRules rules)
+      throws IOException {
     checks = database.patientLink("verifier");
     questions = database.link("previews");
     this.doctor = doctor;
-    surveyor = new Surveyor(database.link("survey"), doctor, unnameable);
+    surveyor = new Surveyor(database.link("survey"), doctor, unnameable, rules);
   }
 
   @Override

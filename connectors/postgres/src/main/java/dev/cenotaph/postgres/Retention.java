@@ -65,6 +65,14 @@ final class Retention {
             .collect(joining("; ", "referred to by rows kept for: ", ""));
   }
 
+  /** A column of the erasure that ended a claim to a row of the table, or null if none is noted. */
+  static String ofErasure(String column, String claim, PersonalTable table) {
+    return """
+        (SELECT e.%s FROM cenotaph.erasure e WHERE e.subject = %2$s.subject AND e.generation > %2$s.generation
+          AND e.last_table_id >= %3$d ORDER BY e.generation LIMIT 1)"""
+        .formatted(column, claim, table.id);
+  }
+
   /** The descent is lazy, so this stops at the first row that answers it. */
   private String dueAfter(PersonalTable table, String row, String time) {
     return holders(table).isEmpty()
@@ -85,8 +93,9 @@ final class Retention {
     }
     if (!erasedNow) {
       starts.add(
-          "(SELECT max(f.erased_at) FROM (%s) claim JOIN cenotaph.fence f USING (subject))"
+          "(SELECT max(coalesce(%s, f.erased_at)) FROM (%s) claim JOIN cenotaph.fence f USING (subject))"
               .formatted(
+                  ofErasure("at", "claim", table),
                   claims.all(table, row)
                       + Quote.join(
                           Shares.links(table),

@@ -49,9 +49,11 @@ final class Rewrite implements Purger {
   private final Database.Link link;
   private final Database.Link control;
   private final boolean allowed;
+  private final RowReader reader;
   private boolean reminded;
 
-  Rewrite(Database database, boolean allowed) throws IOException {
+  Rewrite(Database database, boolean allowed, RowReader reader) throws IOException {
+    this.reader = reader;
     control = database.control();
     link = allowed ? database.patientLink("purge") : control;
     this.allowed = allowed;
@@ -65,6 +67,7 @@ final class Rewrite implements Purger {
     if (!link.transaction(sql -> sql.holds("SELECT current_setting('is_superuser')::boolean"))) {
       throw new IOException("A purge rewrites the catalogue's statistics, so it needs a superuser");
     }
+    reader.dropErased();
     List<Table> tables = link.transaction(Rewrite::resample);
     link.stepwise(
         sql -> {

@@ -4,19 +4,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import java.io.IOException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
  * A subject's rows for an export, as JSON objects. A row's key is a JSON array of its table and its
- * primary key, or its place in the table if it has none. A cursor is the last key given.
+ * primary key, or its place in the table if it has none. A cursor is the last key given, or for a
+ * table with no primary key, a place in {@link HeldRows}.
  */
 final class RowReader {
   private static final int PAGE_BYTES = 4 << 20;
@@ -48,8 +50,17 @@ final class RowReader {
   }
 
   /** One subject's rows whose keys compare so with {@code key}, or all if it is empty. */
-  private record Range(String subject, String comparison, List<String> key, int limit) {}
+  private record Range(String subject, String comparison, List<String> key, long limit) {}
 
+  private record Query(String subject, String text, List<Object> values) {
+    void stream(Sql sql, Sql.Reader<Boolean> wantsMore) throws SQLException {
+      Targets.allOf(subject).stream(sql, text, wantsMore, values);
+    }
+  }
+
+  private static final List<KeyPart> BY_PLACE = List.of(new KeyPart("ctid", "tid", CATALOG));
+
+  private final HeldRows held = new HeldRows();
   private final Database.Link link;
 
   RowReader(Database database) throws IOException {
@@ -66,11 +77,11 @@ final class RowReader {
           sql.followIndexes();
           int first = after.isEmpty() ? 0 : indexOf(tables, after);
           for (int i = first; i < tables.size() && !page.full(); i++) {
-            read(
+            fill(
                 sql,
+                page,
                 tables.get(i),
-                new Range(subject, ">", i == first ? after : List.of(), limit),
-                page::add);
+                new Range(subject, ">", i == first ? after : List.of(), limit));
           }
           return page.build();
         });
@@ -84,25 +95,56 @@ final class RowReader {
           List<Table> tables = Table.all(sql, Schema.read(sql));
           sql.followIndexes();
           List<Row> rows = new ArrayList<>();
-          read(
-              sql,
-              tables.get(indexOf(tables, parts)),
-              new Range(subject, "=", parts, 1),
-              rows::add);
+          Table table = tables.get(indexOf(tables, parts));
+          query(table, keyOf(sql, table), new Range(subject, "=", parts, 1)).stream(
+              sql, found -> rows.add(row(subject, found)));
           return rows.stream().findFirst();
         });
   }
 
-  private static void read(Sql sql, Table table, Range range, Predicate<Row> wantsMore)
-      throws SQLException {
+  /** Lets go of the listings whose readers have gone. */
+  void dropAbandoned() throws IOException {
+    for (String name : held.idle()) {
+      link.transaction(sql -> held.close(sql, name));
+    }
+  }
+
+  /** Lets go of those that may hold erased rows. */
+  void dropErased() throws IOException {
+    link.transaction(held::closeErased);
+  }
+
+  private void fill(Sql sql, Page page, Table table, Range range) throws SQLException {
+    Sql.Reader<Boolean> add = found -> page.add(row(range.subject, found));
+    List<KeyPart> key = keyOf(sql, table);
+    if (!key.equals(BY_PLACE)) {
+      query(table, key, range).stream(sql, add);
+      return;
+    }
+    HeldRows.Place from;
+    if (range.key.isEmpty()) {
+      Query all = query(table, key, new Range(range.subject, ">", List.of(), Long.MAX_VALUE));
+      from = held.hold(sql, range.subject, all.text, all.values);
+    } else {
+      checkArgument(
+          range.key.size() == 3 && range.key.get(2).matches("\\d{1,18}"), "Malformed cursor");
+      from = new HeldRows.Place(range.key.get(1), Long.parseLong(range.key.get(2)));
+    }
+    List<String> next =
+        List.of(table.name(), from.name(), "" + held.read(sql, range.subject, from, add));
+    page.rows.setNext(Io.call(() -> Json.MAPPER.writeValueAsString(next)));
+  }
+
+  private static List<KeyPart> keyOf(Sql sql, Table table) throws SQLException {
     List<KeyPart> key =
         sql.list(
             KEY_COLUMNS,
             row -> new KeyPart(row.getString(1), row.getString(2), row.getString(3)),
             table.oid());
-    if (key.isEmpty()) {
-      key.add(new KeyPart("ctid", "tid", CATALOG));
-    }
+    return key.isEmpty() ? BY_PLACE : key;
+  }
+
+  private static Query query(Table table, List<KeyPart> key, Range range) {
     String order = Quote.list(key, part -> "t." + part.name);
     List<Object> values = new ArrayList<>();
     String bound = "true";
@@ -135,21 +177,18 @@ final class RowReader {
             rows,
             bound,
             order);
-    Targets.allOf(range.subject).stream(
-        sql,
-        query,
-        found -> {
-          ByteString value = ByteString.copyFromUtf8(found.getString(3));
-          return wantsMore.test(
-              Row.newBuilder()
-                  .setSubject(range.subject)
-                  .setKey(found.getString(1))
-                  .setGeneration(found.getLong(2))
-                  .setValue(value)
-                  .setSize(value.size())
-                  .build());
-        },
-        values);
+    return new Query(range.subject, query, values);
+  }
+
+  private static Row row(String subject, ResultSet found) throws SQLException {
+    ByteString value = ByteString.copyFromUtf8(found.getString(3));
+    return Row.newBuilder()
+        .setSubject(subject)
+        .setKey(found.getString(1))
+        .setGeneration(found.getLong(2))
+        .setValue(value)
+        .setSize(value.size())
+        .build();
   }
 
   /**

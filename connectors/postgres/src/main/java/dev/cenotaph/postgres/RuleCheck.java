@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
-/** Refuses a rule that the table's types or constraints would not let a sweep carry out. */
+/**
+ * Refuses a rule that a sweep could not carry out, or whose fence would break the team's own work.
+ */
 final class RuleCheck {
   private static final int SAMPLE_ROWS = 1000;
 
@@ -35,11 +37,33 @@ final class RuleCheck {
       FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
       WHERE conrelid = ?::bigint AND contype = 'c' GROUP BY 1, 2""";
 
+  /** The unique indexes that have an expression or a condition, under which nulls may collide. */
+  private static final String UNIQUE_INDEXES =
+      """
+      SELECT indexrelid::regclass::text, coalesce(pg_get_expr(indpred, indrelid), 'true'),
+        ARRAY(SELECT pg_get_indexdef(indexrelid, n, true) FROM generate_series(1, indnkeyatts) n) AS keys,
+        ARRAY(SELECT DISTINCT attname::text FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+          WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = indexrelid) AS columns
+      FROM pg_index WHERE indrelid = ?::bigint AND indisunique AND (indexprs IS NOT NULL OR indpred IS NOT NULL)""";
+
+  /** The fence forces row-level security on, and can offset only the team's permissive policies. */
+  private static final String NEWLY_BINDING =
+      """
+      WITH RECURSIVE tree (relation) AS (
+        SELECT ?::bigint::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relation)
+      SELECT format('%I on %s', polname, relation::regclass)
+      FROM tree JOIN pg_class c ON c.oid = relation JOIN pg_roles o ON o.oid = relowner
+      JOIN pg_policy ON polrelid = relation AND NOT polpermissive AND polname !~ '^cenotaph_'
+      WHERE NOT relrowsecurity OR NOT (relforcerowsecurity OR rolsuper OR rolbypassrls) AND EXISTS (
+        SELECT FROM unnest(polroles) bound WHERE CASE bound WHEN 0 THEN true ELSE pg_has_role(relowner, bound, 'USAGE') END)""";
+
   private static final String IS_PRIMARY_KEY =
       """
       SELECT coalesce(array_agg(attname) <@ ?::name[], false) FROM pg_constraint
       JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
       WHERE conrelid = ?::bigint AND contype = 'p'""";
+
+  private record Index(String name, String condition, List<String> keys, List<String> columns) {}
 
   private record Check(String name, String test, List<String> columns) {}
 
@@ -54,10 +78,17 @@ final class RuleCheck {
   }
 
   static void require(Sql sql, Schema schema) throws SQLException {
+    List<String> stopped = Subscriptions.stoppedBy(sql, schema);
+    checkArgument(
+        stopped.isEmpty(),
+        "The subscription %s %s",
+        String.join(", ", stopped),
+        Subscriptions.PROBLEM);
     for (PersonalTable table : schema.tables) {
       RuleCheck check = new RuleCheck(sql, schema, table);
       check.types();
       check.keep();
+      check.ownPolicies();
       if (table.anonymizes() || table.links.size() > 1) {
         for (Link link : table.links) {
           check.cutting(link);
@@ -81,6 +112,15 @@ final class RuleCheck {
       checkArgument(
           !column.generated(), "%s of %s must not be generated", column.name(), table.name);
     }
+  }
+
+  private void ownPolicies() throws SQLException {
+    List<String> policies = sql.texts(NEWLY_BINDING, table.oid);
+    checkArgument(
+        policies.isEmpty(),
+        "The fence would make the restrictive policy %s bind roles that it now spares, such as the"
+            + " table's owner. Enable row-level security, and limit the policy to other roles or force it yourself",
+        String.join(", ", policies));
   }
 
   private void keep() throws SQLException {
@@ -138,6 +178,21 @@ final class RuleCheck {
         refuse("the constraint " + check.name + " does not allow that");
       }
     }
+    List<Index> indexes =
+        sql.list(
+            UNIQUE_INDEXES,
+            row ->
+                new Index(
+                    row.getString(1),
+                    row.getString(2),
+                    Sql.texts(row, "keys"),
+                    Sql.texts(row, "columns")),
+            table.oid);
+    for (Index index : indexes) {
+      if (!Collections.disjoint(index.columns, names) && collides(index, names)) {
+        refuse("two such rows would collide in the index " + index.name);
+      }
+    }
   }
 
   /**
@@ -161,19 +216,32 @@ final class RuleCheck {
     return keyStays || ownSerial || schema.foreignKeys.stream().anyMatch(key -> key.opposes(link));
   }
 
-  /** Tries the check on some of the table's rows, or once if it needs none of their values. */
   private boolean breaks(Check check, List<String> nulled) throws SQLException {
+    return sql.holdsPlain(
+        "SELECT EXISTS (SELECT FROM %s t WHERE NOT (%s))"
+            .formatted(sample(check.columns, nulled), check.test));
+  }
+
+  private boolean collides(Index index, List<String> nulled) throws SQLException {
+    String keys = String.join(", ", index.keys);
+    return sql.holdsPlain(
+        "SELECT EXISTS (SELECT FROM %s t WHERE (%s) AND num_nulls(%s) = 0 GROUP BY %3$s HAVING count(*) > 1)"
+            .formatted(sample(index.columns, nulled), index.condition, keys));
+  }
+
+  /** Some of the table's rows as a sweep would leave them, or two if none of their values stay. */
+  private String sample(List<String> columns, List<String> nulled) {
     String values =
         Quote.list(
-            check.columns,
+            columns,
             name ->
                 (nulled.contains(name) ? "(NULL::" + table.name + ")" : "t")
                     + ".%1$s AS %1$s".formatted(Quote.name(name)));
-    String rows =
-        nulled.containsAll(check.columns) ? "" : " FROM " + table.name + " t LIMIT " + SAMPLE_ROWS;
-    return sql.holdsPlain(
-        "SELECT EXISTS (SELECT FROM (SELECT %s%s) t WHERE NOT (%s))"
-            .formatted(values, rows, check.test));
+    return "(SELECT %s FROM %s t LIMIT %d)"
+        .formatted(
+            values,
+            nulled.containsAll(columns) ? "generate_series(1, 2)" : table.name,
+            SAMPLE_ROWS);
   }
 
   /** An anonymized row would go on referring to a row that the same erasure must delete. */

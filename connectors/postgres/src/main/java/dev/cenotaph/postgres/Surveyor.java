@@ -39,11 +39,13 @@ final class Surveyor {
   private final Database.Link link;
   private final Doctor doctor;
   private final Unnameable unnameable;
+  private final KnownRules rules;
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
   private final CatalogCache<List<String>> repaired = new CatalogCache<>();
   private final CatalogCache<Survey> catalog = new CatalogCache<>();
 
-  Surveyor(Database.Link link, Doctor doctor, Unnameable unnameable) {
+  Surveyor(Database.Link link, Doctor doctor, Unnameable unnameable, KnownRules rules) {
+    this.rules = rules;
     this.link = link;
     this.doctor = doctor;
     this.unnameable = unnameable;
@@ -69,7 +71,7 @@ final class Surveyor {
   }
 
   /** A survey precedes each batch of a sweep, so the usual one reads the catalogue only once. */
-  private Optional<Survey> ifUnchanged(Sql sql) throws SQLException {
+  private Optional<Survey> ifUnchanged(Sql sql) throws SQLException, IOException {
     String version = CatalogCache.version(sql);
     Optional<Survey> known = catalog.at(version);
     boolean followed = mended.at(version).isPresent() && repaired.at(version).isPresent();
@@ -88,8 +90,8 @@ final class Surveyor {
     }
   }
 
-  private Survey complete(Sql sql, Survey fromCatalog) throws SQLException {
-    Survey.Builder survey = fromCatalog.toBuilder();
+  private Survey complete(Sql sql, Survey fromCatalog) throws SQLException, IOException {
+    Survey.Builder survey = fromCatalog.toBuilder().addAllFaults(rules.faults(sql));
     for (var table : unnameable.tables().entrySet()) {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table.getKey(), table.getValue(), false));

@@ -27,6 +27,7 @@ final class Sweeps {
         AND NOT EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = w.subject AND generation > through)""";
 
   private final Database.Link link;
+  private final ErasureRecord record;
 
   /**
    * Those whose last batch was full. Recording all their keys again for each would be quadratic.
@@ -36,8 +37,9 @@ final class Sweeps {
   /** It serves the batches that have no keys to record. One that finds it outdated rolls back. */
   private @Nullable Schema lastRead;
 
-  Sweeps(Database.Link link) {
+  Sweeps(Database.Link link, ErasureRecord record) {
     this.link = link;
+    this.record = record;
   }
 
   long[] sweep(List<Target> asked, int limit) throws IOException {
@@ -98,7 +100,8 @@ final class Sweeps {
           if (!byPlace) {
             sweeper.requireUnblocked();
           }
-          if (!changed.isEmpty()) {
+          // A trigger may have changed other rows, and kept those that were to go.
+          if (sql.holds("SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL")) {
             // This restores the search path, under which the next query was planned.
             schema.requireCurrent(sql);
             requireNoCopies(before, insertedElsewhere(sql));
@@ -122,7 +125,9 @@ final class Sweeps {
     }
     sql.followIndexes();
     JoinKeys.recoverHints(sql, read, unrecorded);
+    ErasureRecord.noteErasures(sql, read, unrecorded);
     JoinKeys.record(sql, read, unrecorded, cursors == null);
+    record.add(sql, read, unrecorded);
     return read;
   }
 

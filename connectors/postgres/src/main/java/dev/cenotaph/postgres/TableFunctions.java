@@ -69,7 +69,7 @@ final class TableFunctions {
             table.object("judge") + "() RETURNS trigger",
             table.simple() ? "SECURITY DEFINER" : AS_OWNER,
             new WriteJudge(schema, table).body()));
-    return sql + spare() + dated() + (table.anonymizes() ? anonymized() : "");
+    return sql + spare() + carried() + dated() + (table.anonymizes() ? anonymized() : "");
   }
 
   /**
@@ -232,17 +232,39 @@ final class TableFunctions {
                 anonymized));
   }
 
-  /** Refuses to fill in an anonymized row again, and follows the row if its identity changes. */
+  /** A delete, or a write of a joined row, has no column that would show it to be stale. */
+  private String carried() {
+    return function(
+        table.object("carried") + "() RETURNS trigger",
+        AS_OWNER,
+        """
+        BEGIN
+          PERFORM cenotaph_private.admit_carried(c.subject, c.generation)
+          FROM (%s UNION %s) c WHERE c.standing AND %s;
+          RETURN NULL;
+        END"""
+            .formatted(claims.all(table, "OLD"), claims.all(table, "NEW"), claims.isLive("c")));
+  }
+
+  /**
+   * Refuses to fill in an anonymized row again, and follows the row if its identity changes. A row
+   * can go with no trigger, as by TRUNCATE, so a new one with its identity clears the mark.
+   */
   private String anonymized() {
     return function(
         table.object("anonymized") + "() RETURNS trigger",
         AS_OWNER,
         """
         DECLARE
-          " hash" bytea := %s;
+          " hash" bytea := CASE TG_OP WHEN 'INSERT' THEN %s ELSE %s END;
           " was" cenotaph.key := (SELECT k FROM cenotaph.key k WHERE k.hash = " hash" LIMIT 1);
         BEGIN
           IF " was" IS NULL THEN
+            RETURN NEW;
+          ELSIF TG_OP = 'INSERT' THEN
+            DELETE FROM cenotaph.key WHERE hash = " hash" AND xmin <> pg_current_xact_id()::xid
+              AND " hash"::text IS DISTINCT FROM current_setting('cenotaph.moving_mark', true)
+              AND NOT EXISTS (SELECT FROM %s t WHERE %s);
             RETURN NEW;
           ELSIF TG_OP = 'DELETE' THEN
             -- An update that moves a row to another partition deletes it here.
@@ -256,7 +278,10 @@ final class TableFunctions {
           RETURN NEW;
         END"""
             .formatted(
+                KeyedHash.of(table.anonymizedKey("NEW")),
                 KeyedHash.of(table.anonymizedKey("OLD")),
+                table.name,
+                Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("NEW"))),
                 table.name,
                 Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("OLD"))),
                 refilled(table),
@@ -269,7 +294,8 @@ final class TableFunctions {
                 table.identity().contains(Rule.ROW_ID)
                     ? "NEW.%1$s := OLD.%1$s".formatted(Rule.ROW_ID.sql())
                     : """
-                    INSERT INTO cenotaph.key SELECT %s, subject, generation, kind, position
+                    PERFORM set_config('cenotaph.moving_mark', %1$s::text, true);
+                    INSERT INTO cenotaph.key SELECT %1$s, subject, generation, kind, position
                     FROM cenotaph.key WHERE hash = " hash" ON CONFLICT DO NOTHING"""
                         .formatted(KeyedHash.of(table.anonymizedKey("NEW")))));
   }

@@ -61,9 +61,18 @@ record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, 
 
   void stream(Sql sql, String query, Sql.Reader<Boolean> wantsMore, List<Object> more)
       throws SQLException {
+    sql.stream(RELATION + query, wantsMore, values(more));
+  }
+
+  /** Opens a cursor that outlasts the transaction. */
+  void declare(Sql sql, String cursor, String query, List<Object> more) throws SQLException {
+    sql.run("DECLARE " + cursor + " SCROLL CURSOR WITH HOLD FOR " + RELATION + query, values(more));
+  }
+
+  private Object[] values(List<Object> more) {
     List<Object> values = new ArrayList<>(List.of(values()));
     values.addAll(more);
-    sql.stream(RELATION + query, wantsMore, values.toArray());
+    return values.toArray();
   }
 
   String[] subjects() {

@@ -345,6 +345,23 @@ final class WriteJudge {
    * waits for anyone who is deleting that row, and sees to it that the insert does fail.
    */
   private String fileGeneration(Link.Direct link) {
+    // With no identity, one entry dates all of the subject's rows, and a restore may have left
+    // some.
+    String inUse =
+        !table.identity().isEmpty()
+            ? ""
+            : """
+            IF " observed" > 1 AND (%s) < " observed" AND EXISTS (SELECT FROM %s t WHERE %s AND %s = %s) THEN
+                  PERFORM cenotaph_private.key_in_use(TG_RELID, %s);
+                END IF;
+            """
+                .formatted(
+                    claims.generation(link, "NEW"),
+                    table.name,
+                    link.type().equal(link.column(), "t", link.column().in("NEW")),
+                    link.subject("t"),
+                    link.subject("NEW"),
+                    Quote.text(table.name));
     String taken =
         table.identity().isEmpty()
             ? "false"
@@ -354,14 +371,15 @@ final class WriteJudge {
                     link.subject("t"),
                     link.subject("NEW"),
                     Quote.all(table.identity(), c -> ValueType.of(c).equal(c, "t", c.in("NEW"))));
-    return """
+    return inUse
+        + """
         INSERT INTO cenotaph.key SELECT %s, %s, " observed", %s, 0
             WHERE " observed" > 1 AND NOT (%s) ON CONFLICT DO NOTHING"""
-        .formatted(
-            KeyedHash.of(link.generationKey("NEW")),
-            link.subject("NEW"),
-            Quote.text(link.generationKind()),
-            taken);
+            .formatted(
+                KeyedHash.of(link.generationKey("NEW")),
+                link.subject("NEW"),
+                Quote.text(link.generationKind()),
+                taken);
   }
 
   private String judge(Link.Via link) {

@@ -31,3 +31,37 @@ ALTER TABLE cenotaph.undated_link
   ADD hidden boolean NOT NULL DEFAULT true,
   DROP CONSTRAINT undated_link_pkey,
   ADD PRIMARY KEY (subject, generation, attached, link, predecessor);
+
+-- A fence says only when its subject was last erased, and moves at a reopening. Where rows can be
+-- kept, each erasure's own place and time are needed for as long as they are.
+CREATE TABLE cenotaph.erasure (
+  subject text COLLATE "C",
+  generation bigint,
+  position bigint NOT NULL,
+  at timestamptz NOT NULL,
+  -- The rows of a table that is attached later may be newer than they say.
+  last_table_id integer NOT NULL,
+  PRIMARY KEY (subject, generation)
+);
+
+-- How much of each agent's own record of erasures this copy of the database has.
+CREATE TABLE cenotaph.recalled (file text PRIMARY KEY, through bigint NOT NULL);
+
+-- The rules of every file that has been attached, each as a hash.
+CREATE TABLE cenotaph.description (digest text PRIMARY KEY, attached_at_ms bigint NOT NULL);
+
+-- A promoted standby has the mark of a purge, but its own log was never overwritten.
+ALTER TABLE cenotaph.state ADD purged_timeline text NOT NULL DEFAULT '00000001';
+
+-- One refusal, from a writer that could open no second connection. See link.sql.
+CREATE UNLOGGED SEQUENCE cenotaph.post_ticket;
+CREATE UNLOGGED SEQUENCE cenotaph.post_fence MINVALUE -9223372036854775808;
+CREATE UNLOGGED SEQUENCE cenotaph.post_observed MINVALUE 0;
+CREATE UNLOGGED SEQUENCE cenotaph.post_taken;
+
+-- A member of pg_read_all_data needs no grant, but is bound by this.
+ALTER TABLE cenotaph.secret ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.key ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.hint ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.former ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph_link.login ENABLE ROW LEVEL SECURITY;

@@ -153,6 +153,13 @@ BEGIN
   RETURN coalesce((nullif(current_setting('cenotaph.carried', true), '')::jsonb ->> subject)::bigint, 1);
 END $$;
 
+-- Why a write that carries this generation is refused, or null if it is not.
+CREATE OR REPLACE FUNCTION cenotaph_private.reason(expected bigint, observed bigint) RETURNS text IMMUTABLE
+RETURN CASE WHEN expected % 2 = 0 THEN 'erased'
+  WHEN coalesce(observed, 0) < 1 THEN 'missing_generation'
+  WHEN observed < expected THEN 'stale_generation'
+  WHEN observed > expected THEN 'future_generation' END;
+
 -- The whole rule for a write. It returns true, or records the refusal and raises it. It returns
 -- false, so that the row is dropped, for a write that a sweep has set off or a subscriber applies.
 CREATE OR REPLACE FUNCTION cenotaph_private.admit(subject text, observed bigint) RETURNS boolean
@@ -166,10 +173,7 @@ BEGIN
     RETURN true;
   ELSIF cenotaph.leased() OR cenotaph.sweeping() THEN
     expected := cenotaph.generation(subject);
-    reason := CASE WHEN expected % 2 = 0 THEN 'erased'
-      WHEN coalesce(observed, 0) < 1 THEN 'missing_generation'
-      WHEN observed < expected THEN 'stale_generation'
-      WHEN observed > expected THEN 'future_generation' END;
+    reason := cenotaph_private.reason(expected, observed);
   ELSE
     expected := coalesce(cenotaph_private.answer('generation', jsonb_build_array(subject))::bigint, 1);
     reason := 'unverified';
@@ -187,9 +191,11 @@ BEGIN
       RAISE 'the agent is down or behind';
     END IF;
   EXCEPTION WHEN OTHERS THEN
-    RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
-      CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
-      USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';
+    IF event IS NOT NULL OR reason = 'unverified' OR NOT cenotaph_private.post(subject, greatest(observed, 0)) THEN
+      RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
+        CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
+        USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';
+    END IF;
   END;
   IF reason = 'unverified' THEN
     PERFORM cenotaph.closed();
@@ -204,6 +210,32 @@ END $$;
 -- Refuses a write on account of a dead claim.
 CREATE OR REPLACE FUNCTION cenotaph_private.admit_claim(claim jsonb) RETURNS boolean
 RETURN cenotaph_private.admit(claim ->> 'subject', (claim -> 'generation')::bigint);
+
+-- Refuses a write to a live row, if its transaction has stated another generation of that subject.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_carried(subject text, live bigint) RETURNS boolean
+RETURN (SELECT CASE WHEN carried <> live THEN cenotaph_private.admit(subject, carried) ELSE true END
+  FROM CAST(current_setting('cenotaph.carried')::jsonb ->> subject AS bigint) carried);
+
+-- Whether the statement may be an INSERT ... ON CONFLICT.
+CREATE OR REPLACE FUNCTION cenotaph_private.upserting() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+DECLARE
+  context pg_catalog.text;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  RETURN pg_catalog.concat(context, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'on\s+conflict';
+END $$;
+
+-- An upsert locks the row that it meets, and then fails by the policy if that row is hidden, before
+-- any trigger sees it. So a policy that comes earlier refuses a dead row which the caller has locked.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_conflict(locker xid, claim jsonb) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF cenotaph_private.dead(claim) THEN
+    PERFORM cenotaph_private.admit_claim(claim) FROM pg_locks
+    WHERE transactionid = locker AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' AND granted;
+  END IF;
+  RETURN true;
+END $$;
 
 DROP FUNCTION IF EXISTS cenotaph_private.admit_joined(text, jsonb, bytea, boolean);
 
@@ -256,5 +288,6 @@ CREATE OR REPLACE FUNCTION cenotaph_private.key_in_use(relation regclass, joined
 LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'cenotaph: this row of % has a key that still leads to an erased subject''s rows in %', relation, joined
-    USING ERRCODE = 'CE004', HINT = 'Retrying is safe. The key is free once the erasure has swept them.';
+    USING ERRCODE = 'CE004', HINT = 'Retrying is safe. The key is free once the erasure has swept them. '
+      'If they are kept, and their foreign key has been dropped, attach again.';
 END $$;

@@ -42,6 +42,30 @@ fed (oid, origin) AS (
   UNION ALL
   SELECT used, format('the rule %I on %s', rulename, owner::regclass) FROM rule_use
   WHERE NOT is_view AND owner IN (SELECT oid FROM member)),
+-- What anyone can reach through a function that runs as a role which bypasses row-level security.
+-- A view reads its tables with its owner's rights, and calls its functions with the caller's.
+bypasser AS (SELECT oid, rolname FROM pg_roles WHERE rolsuper OR rolbypassrls),
+reached (entrance, rolname, catalog, used, bypassing) AS (
+  SELECT p.oid, rolname, 'pg_proc'::regclass::oid, p.oid, true FROM routine p JOIN bypasser o ON o.oid = proowner
+  WHERE prosecdef AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
+    AND EXISTS (SELECT FROM pg_roles u WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
+      AND has_function_privilege(u.oid, p.oid, 'EXECUTE'))
+  UNION
+  SELECT entrance, rolname, next.* FROM reached, LATERAL (
+    SELECT named.*, true FROM routine p, LATERAL (
+      SELECT o.tableoid, o.oid FROM regexp_matches(prosrc, '"([^"]+)"|(\w+)', 'g') word, LATERAL (
+        SELECT tableoid, oid FROM pg_class WHERE relname = coalesce(word[1], lower(word[2]))::name
+        UNION ALL
+        SELECT tableoid, oid FROM pg_proc WHERE proname = coalesce(word[1], lower(word[2]))::name AND oid >= 16384) o
+      UNION ALL
+      SELECT refclassid, refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid) named
+    WHERE catalog = 'pg_proc'::regclass AND p.oid = used AND (NOT prosecdef OR proowner IN (SELECT oid FROM bypasser))
+    UNION ALL
+    SELECT refclassid, refobjid, v.relowner IN (SELECT oid FROM bypasser) OR EXISTS (
+      SELECT FROM pg_options_to_table(v.reloptions)
+      WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END)
+    FROM pg_class v JOIN pg_rewrite r ON ev_class = v.oid JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+    WHERE catalog = 'pg_class'::regclass AND v.oid = used AND relkind = 'v' AND v.oid >= 16384) next),
 leak (name, problem, may_hold, copy) AS (
   SELECT oid::regclass::text, 'is a materialized view of personal rows, which no sweep reaches; make it a plain '
     'view or a table in "tables". If it holds nothing personal', true, true
@@ -81,17 +105,8 @@ leak (name, problem, may_hold, copy) AS (
     AND r.oid <> (SELECT nspowner FROM pg_namespace WHERE nspname = 'cenotaph')
     AND EXISTS (SELECT FROM member m WHERE has_any_column_privilege(r.oid, m.oid, 'SELECT'))
   UNION ALL
-  SELECT DISTINCT p.oid::regproc::text, format('uses personal tables as %I, who bypasses row-level security; '
+  SELECT DISTINCT entrance::regproc::text, format('uses personal tables as %I, who bypasses row-level security; '
     'make it SECURITY INVOKER, or change its owner. If it gives out nothing personal', rolname), false, false
-  FROM routine p JOIN pg_roles o ON o.oid = proowner AND (rolsuper OR rolbypassrls)
-  WHERE prosecdef AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
-    AND EXISTS (SELECT FROM pg_roles u WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
-      AND has_function_privilege(u.oid, p.oid, 'EXECUTE'))
-    AND EXISTS (SELECT FROM (
-        SELECT c.oid FROM regexp_matches(prosrc, '"([^"]+)"|(\w+)', 'g') word
-        JOIN pg_class c ON relname = coalesce(word[1], lower(word[2]))::name
-        UNION ALL
-        SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid) used
-      WHERE used.oid IN (SELECT oid FROM member)))
+  FROM reached WHERE catalog = 'pg_class'::regclass AND bypassing AND used IN (SELECT oid FROM member))
 SELECT name, problem || ', name it in "accept" and attach again', may_hold, copy
 FROM leak WHERE name NOT IN (TABLE cenotaph.accepted)

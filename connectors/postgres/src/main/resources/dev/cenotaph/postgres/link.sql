@@ -12,12 +12,19 @@ BEGIN
   IF to_regrole(role_name) IS NULL THEN
     EXECUTE format('CREATE ROLE %I LOGIN', role_name);
   END IF;
-  EXECUTE format('ALTER ROLE %I PASSWORD %L', role_name, password);
-  EXECUTE format('ALTER ROLE %I SET idle_session_timeout = 1000', role_name);
-  EXECUTE format('ALTER ROLE %I SET statement_timeout = 5000', role_name);
-  EXECUTE format('ALTER ROLE %I SET synchronous_commit = on', role_name);
-  EXECUTE format('ALTER ROLE %I SET default_transaction_read_only = off', role_name);
-  EXECUTE format('ALTER ROLE %I SET default_transaction_isolation = ''read committed''', role_name);
+  BEGIN
+    EXECUTE format('ALTER ROLE %I PASSWORD %L', role_name, password);
+    EXECUTE format('ALTER ROLE %I SET idle_session_timeout = 1000', role_name);
+    EXECUTE format('ALTER ROLE %I SET statement_timeout = 5000', role_name);
+    EXECUTE format('ALTER ROLE %I SET synchronous_commit = on', role_name);
+    EXECUTE format('ALTER ROLE %I SET default_transaction_read_only = off', role_name);
+    EXECUTE format('ALTER ROLE %I SET default_transaction_isolation = ''read committed''', role_name);
+  EXCEPTION WHEN insufficient_privilege THEN
+    -- From version 16, CREATEROLE reaches no role that an upgrade has brought over. That one is as it was.
+    IF role_name NOT IN (SELECT role FROM cenotaph_link.login) THEN
+      RAISE 'cenotaph: have an administrator run GRANT % TO % WITH ADMIN OPTION', role_name, quote_ident(current_user);
+    END IF;
+  END;
   IF NOT has_database_privilege(role_name, current_database(), 'CONNECT') THEN
     EXECUTE format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), role_name);
   END IF;
@@ -136,4 +143,46 @@ BEGIN
     PERFORM pg_sleep(0.003);
   END LOOP;
   RETURN false;
+END $$;
+
+-- With no second connection to be had, a refusal goes to the agent through sequences, which no
+-- rollback undoes. They hold numbers only, so the subject must have a fence to be named by. The
+-- ticket is the time in microseconds, and is 1 while the others change.
+CREATE OR REPLACE FUNCTION cenotaph_private.post(subject text, observed bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  place bigint := (SELECT position FROM cenotaph.fence f WHERE f.subject = post.subject COLLATE "C");
+  ticket bigint;
+BEGIN
+  PERFORM pg_advisory_xact_lock('cenotaph.post_ticket'::regclass::oid::integer, 0);
+  IF place IS NULL OR NOT (cenotaph.leased() AND cenotaph.sees_all()) THEN
+    RETURN false;
+  END IF;
+  ticket := greatest(pg_sequence_last_value('cenotaph.post_ticket') + 1,
+    pg_sequence_last_value('cenotaph.post_taken') + 1, cenotaph.now_ms() * 1000);
+  PERFORM setval('cenotaph.post_ticket', 1);
+  PERFORM setval('cenotaph.post_fence', place), setval('cenotaph.post_observed', observed);
+  PERFORM setval('cenotaph.post_ticket', ticket);
+  FOR attempt IN 1..1000 LOOP
+    IF pg_sequence_last_value('cenotaph.post_taken') = ticket THEN
+      RETURN true;
+    END IF;
+    PERFORM pg_sleep(0.003);
+  END LOOP;
+  RETURN false;
+END $$;
+
+-- The refusal that waits there, if one does. No other has this boot id.
+CREATE OR REPLACE FUNCTION cenotaph_private.posted() RETURNS SETOF cenotaph.refusal LANGUAGE plpgsql AS $$
+DECLARE
+  ticket bigint := pg_sequence_last_value('cenotaph.post_ticket');
+  place bigint := pg_sequence_last_value('cenotaph.post_fence');
+  observed bigint := pg_sequence_last_value('cenotaph.post_observed');
+BEGIN
+  IF ticket > 1 AND ticket = pg_sequence_last_value('cenotaph.post_ticket')
+      AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken') THEN
+    RETURN QUERY SELECT ticket, cenotaph.epoch(), ticket / 1000, subject COLLATE "default", reason, generation, observed
+      FROM cenotaph.fence, cenotaph_private.reason(generation, observed) reason
+      WHERE position = place AND reason IS NOT NULL;
+  END IF;
 END $$;

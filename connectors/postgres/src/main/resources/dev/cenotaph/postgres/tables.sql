@@ -71,6 +71,7 @@ DECLARE
   was pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
   policies name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = relation);
   script text := format('DROP POLICY IF EXISTS cenotaph_fence ON %1$s; DROP POLICY IF EXISTS cenotaph_insert ON %1$s;'
+    || 'DROP POLICY IF EXISTS cenotaph_conflict ON %1$s;'
     || (SELECT policy_script FROM cenotaph.attached WHERE id = secure.attached)
     || '; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;', relation);
 BEGIN
@@ -127,7 +128,7 @@ BEGIN
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   FOR item IN SELECT polrelid::regclass AS relation, array_agg(polname) AS ours FROM pg_policy
-      WHERE polname IN ('cenotaph_fence', 'cenotaph_insert', 'cenotaph_anyone', 'cenotaph_owner')
+      WHERE polname IN ('cenotaph_fence', 'cenotaph_insert', 'cenotaph_conflict', 'cenotaph_anyone', 'cenotaph_owner')
       GROUP BY polrelid LOOP
     FOREACH policy IN ARRAY item.ours LOOP
       EXECUTE format('DROP POLICY %I ON %s', policy, item.relation);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Json;
@@ -14,6 +15,7 @@ import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,6 +29,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The bank, attached and leased, with the customers ann and bo. The test plays the agent. */
 @SuppressWarnings("NullAway.Init") // Set before each test.
@@ -37,6 +40,7 @@ abstract class AttachedBank {
   private final List<RefusalBatch> shipped = new CopyOnWriteArrayList<>();
   private long position;
   volatile boolean shipping = true;
+  @TempDir Path folder;
   TestServer server;
   PostgresConfig config;
   volatile PostgresStore store;
@@ -67,7 +71,8 @@ abstract class AttachedBank {
 
   /** Opens the store, and grants no lease. */
   final void claim() throws IOException {
-    PostgresStore opened = closer.register(PostgresStore.open(config, "test"));
+    PostgresStore opened =
+        closer.register(PostgresStore.open(config, "test", new FolderDisk(folder)));
     opened.engine().shutOutEarlierWriters();
     store = opened;
     store.engine().installed();

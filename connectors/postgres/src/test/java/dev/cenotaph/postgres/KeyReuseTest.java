@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.Connection;
@@ -20,6 +21,8 @@ class KeyReuseTest extends AttachedBank {
       {"name": "public.letters", "via": {"table": "public.users", "on": {"email": "email"}}%s}""";
   private static final String KEPT =
       ", \"keep\": {\"for\": \"1 year\", \"from\": \"at\", \"why\": \"tax\"}";
+  private static final String KEPT_USERS =
+      "{\"name\": \"public.users\", \"subject\": \"id\"" + KEPT + "}";
   private static final String SIGN_UP = "INSERT INTO users VALUES ('kim', 'Pat@x')";
   private static final String LETTERS = "SELECT body FROM letters";
 
@@ -97,6 +100,73 @@ class KeyReuseTest extends AttachedBank {
     sql(app, "INSERT INTO users VALUES ('max', 'lee@x')");
     assertThat(sql(app, LETTERS)).containsExactly("of kim");
     assertThat(inspect("lee").getRetainedList()).hasSize(1);
+  }
+
+  @Test
+  void aKeptRowThatHasTheKeyCapturesNoneOfTheNextHoldersRows() throws Exception {
+    add("ALTER TABLE users ADD at date", KEPT_USERS);
+    erase("pat");
+    sql(app, SIGN_UP + "; INSERT INTO letters VALUES ('Pat@x', 'of kim')");
+
+    sql(app, "UPDATE users SET email = 'kim@x'");
+
+    assertThat(sweep("pat", 9)).isZero();
+    assertThat(sql(app, LETTERS)).containsExactly("of kim");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", \"generation_column\": false"})
+  void norHasThemAnonymizedAtALaterSweep(String option) throws Exception {
+    add(
+        "ALTER TABLE users ADD at date; CREATE TABLE bills (id int PRIMARY KEY, email text, payer text)",
+        KEPT_USERS
+            + """
+            , {"name": "public.bills", "via": {"table": "public.users", "on": {"email": "email"}}, "anonymize": ["payer"]%s}"""
+                .formatted(option));
+    erase("pat");
+    sql(app, SIGN_UP + "; INSERT INTO bills VALUES (1, 'Pat@x', 'Kim')");
+    fence("pat", 3);
+
+    assertThat(store.engine().sweep(List.of(new Target("pat", 2)), 9)).containsOnly(0);
+    assertThat(sql(app, "SELECT payer FROM bills")).containsExactly("Kim");
+  }
+
+  @Test
+  void aKeptRowThatFallsDueIsNotCopiedToTheNextHolder() throws Exception {
+    add(
+        """
+        CREATE TABLE drafts (email text, body text);
+        CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO drafts VALUES (OLD.email, OLD.body); RETURN NULL; END';
+        CREATE TRIGGER copy AFTER DELETE ON letters FOR EACH ROW EXECUTE FUNCTION copy()""",
+        JOINED.formatted(KEPT) + "," + JOINED.formatted("").replace("letters", "drafts"));
+    erase("pat");
+    sql(app, SIGN_UP);
+    add("", JOINED.formatted(KEPT.replace("1 year", "1 ms")));
+
+    assertThat(sweep("pat", 9)).isEqualTo(2);
+    assertThat(server.sql("TABLE drafts")).isEmpty();
+  }
+
+  @Test
+  void aForeignKeyThatIsDroppedFreesNoKeptRow() throws Exception {
+    add(
+        """
+        CREATE TABLE bills (email text, at date); INSERT INTO bills VALUES ('Pat@x');
+        ALTER TABLE users ADD UNIQUE (email); ALTER TABLE bills ADD CONSTRAINT k FOREIGN KEY (email) REFERENCES users (email)""",
+        JOINED.formatted(KEPT).replace("letters", "bills"));
+    erase("pat");
+    server.sql("ALTER TABLE bills DROP CONSTRAINT k");
+    sweep("pat", 9);
+    assertFails("CE004", app, SIGN_UP);
+
+    add("", "");
+    sql(app, SIGN_UP);
+
+    assertThat(sql(app, "TABLE bills")).isEmpty();
+    assertThat(inspect("pat").getRetainedList())
+        .extracting(Retained::getTable)
+        .containsExactly("public.bills");
   }
 
   @Test

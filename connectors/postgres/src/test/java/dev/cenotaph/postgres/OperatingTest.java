@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.BackupCatalog;
 import java.sql.Connection;
@@ -92,7 +93,8 @@ class OperatingTest extends AttachedBank {
   @Test
   void aSecondAgentTakesOverFromAPausedOneAndTheLeaseGoesOn() throws Exception {
     PostgresStore first = store;
-    try (PostgresStore second = PostgresStore.open(config, "test")) {
+    try (PostgresStore second =
+        PostgresStore.open(config, "test", new FolderDisk(folder.resolve("second")))) {
       String before = second.lastBeat();
       first.beat();
       assertThat(second.lastBeat()).isNotEqualTo(before);

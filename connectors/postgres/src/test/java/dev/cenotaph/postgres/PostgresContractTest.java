@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.contract.CustodyContract;
 import dev.cenotaph.participant.contract.CustodyFixture;
 import dev.cenotaph.participant.contract.ExternalFixture;
@@ -26,14 +27,14 @@ class PostgresContractTest extends CustodyContract {
     PostgresConfig config =
         new PostgresConfig(server.url("postgres"), tables, List.of(), null, true);
     new Attachment(config).attach();
-    return new Fixture(server, config);
+    return new Fixture(server, config, folder);
   }
 
   private static final class Fixture extends ExternalFixture {
     private final TestServer server;
 
-    Fixture(TestServer server, PostgresConfig config) throws Exception {
-      super(() -> PostgresStore.open(config, "test"));
+    Fixture(TestServer server, PostgresConfig config, Path folder) throws Exception {
+      super(() -> PostgresStore.open(config, "test", new FolderDisk(folder.resolve("agent"))));
       this.server = server;
     }
 

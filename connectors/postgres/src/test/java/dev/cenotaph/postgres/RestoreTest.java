@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,7 @@ class RestoreTest extends AttachedBank {
   @Test
   void aDatabaseServesOneNode() {
     assertThatIOException()
-        .isThrownBy(() -> PostgresStore.open(config, "another"))
+        .isThrownBy(() -> PostgresStore.open(config, "another", new FolderDisk(folder)))
         .withMessageContaining("belongs to test");
   }
 

@@ -67,6 +67,19 @@ class SweepTriggersTest extends AttachedBank {
   }
 
   @Test
+  void norDoesANewTriggerThatKeepsTheRowsWhichWereToGo() throws Exception {
+    sql(app, "INSERT INTO notes VALUES ('pat', 'x')");
+    unwatched(
+        FUNCTION.formatted("UPDATE accounts SET name = NULL")
+            + "CREATE TRIGGER theirs BEFORE DELETE ON notes FOR EACH ROW EXECUTE FUNCTION theirs()");
+    fence("pat", 2);
+
+    assertThatIOException().isThrownBy(() -> sweep("pat", 9));
+
+    assertThat(sql(app, "SELECT name FROM accounts")).doesNotContainNull();
+  }
+
+  @Test
   void aRuleThatKeepsToTheErasedRowsDoesNoHarm() throws Exception {
     add(BILLS, ANONYMIZED);
     server.sql(

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.PostgresFence;
+import dev.cenotaph.postgres.Attachment;
 import dev.cenotaph.postgres.Bank;
+import dev.cenotaph.postgres.PostgresConfig;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Map;
@@ -31,6 +33,24 @@ class PostgresTest {
       patrolAndPurge(stage, id);
       confirmNothingWhileBroken(stage);
       closeWhenTheAgentDies(stage, app);
+    }
+  }
+
+  @Test
+  void aRestoreFromBeforeTheAttachTurnsErasuresPartial(@TempDir Path dir) throws Exception {
+    try (PostgresStage stage = new PostgresStage(dir)) {
+      TestCluster cluster = stage.cluster;
+      String id = cluster.erase("ann");
+      cluster.awaitComplete(id);
+
+      PostgresConfig config = Bank.create(stage.server);
+      stage.server.sql(Bank.customer("ann", 3));
+
+      soon().until(() -> cluster.erasure(id).get("state").asText().equals("partial"));
+      soon().until(() -> cluster.look("/v1/alerts").body().contains("no longer attached"));
+      new Attachment(config).attach();
+      cluster.awaitComplete(id);
+      assertThat(stage.server.sql(Bank.count("ann"))).containsExactly("0");
     }
   }
 

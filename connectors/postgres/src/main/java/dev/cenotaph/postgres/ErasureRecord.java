@@ -1,0 +1,206 @@
+package dev.cenotaph.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.RecordFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a sweep learns that a second sweep after a restore could not, kept on the agent's own disk:
+ * when each subject was erased, and the hashes of its join keys that no foreign key guards. The
+ * backup may be older than the rows that had those keys. The hashes' secret is not here.
+ *
+ * <p>The first record is the file's id. Each of the others is a JSON array of rows of {@code
+ * cenotaph.key} or {@code cenotaph.erasure}.
+ */
+final class ErasureRecord implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ErasureRecord.class);
+  private static final String FILE = "postgres-erasures";
+  private static final String FORMAT = "postgres erasures";
+  private static final int ROWS_PER_RECORD = 10_000;
+
+  private static final String NOTE_ERASURES =
+      """
+      INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
+      FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
+
+  private static final String NEW_ROWS =
+      "SELECT to_jsonb(k) FROM w, cenotaph.%s k WHERE %s AND k.xmin = pg_current_xact_id_if_assigned()::xid";
+
+  private static final String ADVANCE =
+      """
+      INSERT INTO cenotaph.recalled VALUES (?, ?)
+      ON CONFLICT (file) DO UPDATE SET through = excluded.through""";
+
+  /** A key comes back with no position, so it takes no row from whoever had it in the backup. */
+  private static final String RECALL =
+      """
+      WITH given AS (SELECT ?::jsonb AS rows),
+      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0
+        FROM given, jsonb_populate_recordset(NULL::cenotaph.key, rows) WHERE hash IS NOT NULL ON CONFLICT DO NOTHING),
+      erasures AS (INSERT INTO cenotaph.erasure AS e SELECT r.*
+        FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) r WHERE at IS NOT NULL
+        ON CONFLICT (subject, generation) DO UPDATE SET at = least(e.at, excluded.at))
+      """
+          + ADVANCE;
+
+  private final Disk disk;
+  private @Nullable RecordFile file;
+  private String id = "";
+  private boolean closed;
+
+  ErasureRecord(Disk disk) throws IOException {
+    this.disk = disk;
+    if (disk.exists(FILE)) {
+      Io.checked(() -> open(new RecordFile(disk.open(FILE), FORMAT, 1)));
+    }
+  }
+
+  private void open(RecordFile opened) {
+    file = opened;
+    RecordFile.Entry first = opened.next(opened.start(), opened.end());
+    id = first == null || first.damaged() ? UUID.randomUUID().toString() : text(first);
+  }
+
+  /** Gives a database what it lacks. That is safe at any time, so a standby does it too. */
+  synchronized void recall(Sql sql) throws SQLException, IOException {
+    RecordFile from = file;
+    if (from == null) {
+      return;
+    }
+    long had = sql.number("SELECT max(through) FROM cenotaph.recalled WHERE file = ?", id);
+    try {
+      RecordFile.Entry entry =
+          from.next(had < from.start() || had > from.end() ? from.start() : had, from.end());
+      for (; entry != null; entry = from.next(entry.end(), from.end())) {
+        if (entry.damaged()) {
+          LOG.error("{} in {} is damaged, so some erased join keys may be forgotten", FILE, disk);
+        } else if (text(entry).startsWith("[")) {
+          sql.run(RECALL, text(entry), id, entry.end());
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Inside the transaction that has just recorded the targets' keys. */
+  synchronized void add(Sql sql, Schema schema, Targets targets) throws SQLException, IOException {
+    List<KeyForm> loose =
+        schema.viaLinks().stream()
+            .filter(link -> !schema.enforced(link))
+            .map(Link.Via::form)
+            .toList();
+    if (loose.isEmpty() && !keepsRows(schema)) {
+      return;
+    } else if (closed) {
+      throw new IOException("The store is closed");
+    }
+    try {
+      RecordFile to = file;
+      if (to == null) {
+        begin(sql, loose);
+      } else if (!addNew(sql, to, loose, targets)) {
+        return;
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    sql.run(ADVANCE, id, Objects.requireNonNull(file).end());
+  }
+
+  /** Notes when the targets were erased, unless that is known. */
+  static void noteErasures(Sql sql, Schema schema, Targets targets) throws SQLException {
+    if (keepsRows(schema)) {
+      targets.run(sql, NOTE_ERASURES);
+    }
+  }
+
+  private static boolean keepsRows(Schema schema) {
+    return schema.tables.stream().anyMatch(table -> table.keep() != null);
+  }
+
+  /** The first file has all that the database knows. */
+  private void begin(Sql sql, List<KeyForm> loose) throws SQLException {
+    try (RecordFile draft = new RecordFile(disk.draft(FILE + ".new"), FORMAT, 1)) {
+      draft.appendDurably(UUID.randomUUID().toString().getBytes(UTF_8));
+      Batch batch = new Batch(draft);
+      sql.stream(
+          "SELECT to_jsonb(e) FROM cenotaph.erasure e UNION ALL SELECT to_jsonb(k) FROM cenotaph.key k WHERE kind = ANY (?)",
+          row -> batch.add(row.getString(1)),
+          (Object) loose.stream().map(KeyForm::kind).toArray(String[]::new));
+      batch.flush();
+    }
+    disk.rename(FILE + ".new", FILE);
+    open(new RecordFile(disk.open(FILE), FORMAT, 1));
+  }
+
+  private static boolean addNew(Sql sql, RecordFile to, List<KeyForm> loose, Targets targets)
+      throws SQLException {
+    List<String> queries =
+        new ArrayList<>(List.of(NEW_ROWS.formatted("erasure", "k.subject = w.subject")));
+    loose.forEach(form -> queries.add(NEW_ROWS.formatted("key", JoinKeys.ofSubject("k", form))));
+    long end = to.end();
+    Batch batch = new Batch(to);
+    try {
+      targets.stream(
+          sql,
+          String.join(" UNION ALL ", queries.stream().distinct().toList()),
+          row -> batch.add(row.getString(1)),
+          List.of());
+      batch.flush();
+    } catch (UncheckedIOException e) {
+      to.cutTo(end);
+      throw e;
+    }
+    return to.end() > end;
+  }
+
+  private static String text(RecordFile.Entry entry) {
+    return new String(entry.bytes(), UTF_8);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private static final class Batch {
+    private final RecordFile file;
+    private final List<String> rows = new ArrayList<>();
+
+    Batch(RecordFile file) {
+      this.file = file;
+    }
+
+    boolean add(String row) {
+      rows.add(row);
+      if (rows.size() == ROWS_PER_RECORD) {
+        flush();
+      }
+      return true;
+    }
+
+    void flush() {
+      if (!rows.isEmpty()) {
+        file.appendDurably(("[" + String.join(",", rows) + "]").getBytes(UTF_8));
+        rows.clear();
+      }
+    }
+  }
+}

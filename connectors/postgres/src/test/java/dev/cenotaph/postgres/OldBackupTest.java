@@ -1,0 +1,181 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup lacks what the fence has learned since it was taken. */
+class OldBackupTest extends AttachedBank {
+  private static final String KEEP = ", \"keep\": {\"for\": \"1 year\", \"why\": \"tax\"}";
+  private static final String KEPT_NOTES =
+      "{\"name\": \"public.notes\", \"subject\": \"customer\"" + KEEP + "}";
+  private static final String LETTERS =
+      """
+      {"name": "public.letters", "via": {"table": "public.accounts", "on": {"name": "name"}}%s}""";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsRulesAreAFaultIfTheyHaveChanged(boolean agentKeepsItsDisk) throws Exception {
+    PostgresConfig older = config;
+    server.dump();
+    add("", KEPT_NOTES);
+    PostgresConfig newer = config;
+    store.check();
+
+    server.restoreDump();
+    if (agentKeepsItsDisk) {
+      config = older;
+    } else {
+      MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    claim();
+    assertThat(faults()).singleElement().asString().contains("rules", "attach again");
+
+    new Attachment(newer).attach();
+    assertThat(faults()).isEmpty();
+    erase("ann");
+    assertThat(server.sql("SELECT body FROM notes")).contains("note on ann");
+  }
+
+  @Test
+  void anAttachThatChangedNoRuleDoesNotCount() throws Exception {
+    server.dump();
+    add("", "");
+    store.check();
+
+    restore();
+
+    assertThat(faults()).isEmpty();
+  }
+
+  @Test
+  void keysThatItNeverHadAreStillRefused() throws Exception {
+    add("CREATE TABLE letters (name text, body text)", LETTERS.formatted(""));
+    server.dump();
+    sql(app, Bank.customer("cy", 0) + ";" + Bank.customer("di", 0));
+    erase("cy");
+    erase("di");
+
+    restore();
+    erase("cy");
+    erase("di");
+
+    assertFails("CE001", app, "INSERT INTO letters VALUES ('name of cy', 'late')");
+    assertFails("CE001", app, "INSERT INTO letters VALUES ('name of di', 'late')");
+  }
+
+  @Test
+  void suchAKeyTakesNoRowFromItsHolderInTheBackupAndGivesNoneToTheNext() throws Exception {
+    add(
+        "CREATE TABLE letters (name text, body text); INSERT INTO letters VALUES ('name of ann', 'of ann'), ('name of bo', 'of bo')",
+        LETTERS.formatted(KEEP));
+    server.dump();
+    sql(app, "DELETE FROM letters; UPDATE accounts SET name = NULL WHERE customer = 'bo'");
+    sql(app, "INSERT INTO accounts VALUES ('cy', 'name of bo')");
+    erase("ann");
+    erase("cy");
+
+    restore();
+    erase("ann");
+    erase("cy");
+    sql(app, "INSERT INTO accounts VALUES ('di', 'name of ann')");
+
+    assertThat(sql(app, "SELECT body FROM letters")).containsExactly("of bo");
+  }
+
+  @Test
+  void keptRowsFallDueAtTheSameTimeThroughARestoreAndASecondErasure() throws Exception {
+    add("", KEPT_NOTES);
+    server.dump();
+    erase("ann");
+    long due = inspect("ann").getRetained(0).getUntilMs();
+
+    restore();
+    erase("ann");
+    assertThat(inspect("ann").getRetained(0).getUntilMs()).isEqualTo(due);
+
+    fence("ann", 3);
+    sql(app, "INSERT INTO notes VALUES ('ann', 'new', 3)");
+    fence("ann", 4);
+    sweep("ann", 100);
+    assertThat(inspect("ann").getRetained(0).getFirstDueMs()).isEqualTo(due);
+    assertThat(inspect("ann").getRetained(0).getUntilMs()).isGreaterThan(due);
+  }
+
+  @Test
+  void aReopenedSubjectsWriteDoesNotReviveRowsThatAreYetToBeSweptAgain() throws Exception {
+    add(
+        "CREATE TABLE visits (who text, page text); INSERT INTO visits VALUES ('ann', 'old')",
+        "{\"name\": \"public.visits\", \"subject\": \"who\", \"generation_column\": false}");
+    server.dump();
+    erase("ann");
+    restore();
+    fence("ann", 2);
+    fence("ann", 3);
+    String visit = "SELECT cenotaph.carry('ann', 3); INSERT INTO visits VALUES ('ann', 'new')";
+
+    assertFails("CE004", app, visit);
+    store.engine().sweep(List.of(new Target("ann", 2)), 100);
+    sql(app, visit + ", ('ann', 'newer')");
+
+    assertThat(sql(app, "SELECT page FROM visits")).containsExactly("new", "newer");
+  }
+
+  @Test
+  void rowsOfOneTableThatComeBackUnderAKeyWhichIsNowNobodysAreAFault() throws Exception {
+    add(
+        "CREATE TABLE letters (name text, body text); INSERT INTO letters VALUES ('name of ann', 'of ann')",
+        LETTERS.formatted(""));
+    server.dump();
+    erase("ann");
+    sql(
+        app,
+        """
+        INSERT INTO accounts VALUES ('cy', 'name of ann'); INSERT INTO letters VALUES ('name of ann', 'of cy');
+        DELETE FROM letters; DELETE FROM accounts WHERE customer = 'cy'""");
+
+    server.restoreTable("letters");
+    add("", "");
+
+    assertThat(faults()).singleElement().asString().contains("letters", "no owner");
+  }
+
+  @Test
+  void aPurgeOutlastsARestartButNotAPromotion() throws Exception {
+    String mark = HexFormat.of().formatHex(Database.encode(Positions.of(1)));
+    server.sql("UPDATE cenotaph.state SET purged = decode('%s', 'hex')".formatted(mark));
+    server.baseBackup();
+    server.stop();
+    server.boot();
+    claim();
+    assertThat(store.custody().purger().purged()).isEqualTo(Positions.of(1));
+
+    server.restoreBaseBackup(true);
+    server.promote();
+    claim();
+
+    assertThat(store.custody().purger().purged()).isEqualTo(Positions.NONE);
+  }
+
+  private void restore() throws Exception {
+    store.close();
+    server.restoreDump();
+    open();
+    app = connect("app");
+  }
+
+  private List<String> faults() throws IOException {
+    return store.verifier().survey().getFaultsList().stream().map(StoreFault::getDetail).toList();
+  }
+}
