@@ -1,5 +1,11 @@
 package dev.cenotaph.proof;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.regex.MatchResult;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,18 +22,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The public keys that someone trusts, which check signed documents. */
 public final class KeyRing {
   private static final String BEGIN = "-----BEGIN PUBLIC KEY-----";
   private static final String END = "-----END PUBLIC KEY-----";
-  private static final Pattern BLOCK = Pattern.compile(BEGIN + "([^-]*)" + END);
+  private static final String REPLACED = "Replaced at ";
+  private static final Pattern BLOCK = Pattern.compile("(?:" + REPLACED + "(\\S+)\\s+)?" + BEGIN + "([^-]*)" + END);
+
+  /** For a certificate that was being made during a rotation, or by a node whose clock is ahead. */
+  private static final Duration GRACE = Duration.ofMinutes(5);
 
   private final Map<String, PublicKey> byId = new LinkedHashMap<>();
+  private final Map<String, Instant> replacedAt;
 
   /** The keys are in the X.509 encoding. */
   public KeyRing(List<byte[]> keys) {
+    this(keys, Map.of());
+  }
+
+  /** {@code replacedAt} says, by their ids, when some of the keys ceased to sign. */
+  public KeyRing(List<byte[]> keys, Map<String, Instant> replacedAt) {
+    this.replacedAt = Map.copyOf(replacedAt);
     try {
       KeyFactory factory = KeyFactory.getInstance(Signer.ALGORITHM);
       for (byte[] key : keys) {
@@ -39,14 +55,17 @@ public final class KeyRing {
   }
 
   public static KeyRing fromPem(String pem) {
-    List<byte[]> keys =
-        BLOCK
-            .matcher(pem)
-            .results()
-            .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
-            .toList();
+    List<byte[]> keys = new ArrayList<>();
+    Map<String, Instant> replacedAt = new HashMap<>();
+    for (MatchResult block : BLOCK.matcher(pem).results().toList()) {
+      byte[] key = Base64.getMimeDecoder().decode(block.group(2));
+      keys.add(key);
+      if (block.group(1) != null) {
+        replacedAt.put(idOf(key), time(block.group(1)));
+      }
+    }
     checkArgument(!keys.isEmpty(), "The key file has no \"%s\" block", BEGIN);
-    return new KeyRing(keys);
+    return new KeyRing(keys, replacedAt);
   }
 
   /** SHA-256 of a key's X.509 encoding, in hex. */
@@ -56,10 +75,15 @@ public final class KeyRing {
 
   /** One block for each key, in the order given. */
   public String toPem() {
-    return byId.values().stream()
-        .map(key -> Base64.getEncoder().encodeToString(key.getEncoded()))
-        .map(text -> BEGIN + "\n" + text + "\n" + END + "\n")
-        .collect(Collectors.joining());
+    StringBuilder pem = new StringBuilder();
+    byId.forEach(
+        (id, key) -> {
+          if (replacedAt.containsKey(id)) {
+            pem.append(REPLACED + replacedAt.get(id) + "\n");
+          }
+          pem.append(BEGIN + "\n" + Base64.getEncoder().encodeToString(key.getEncoded()) + "\n" + END + "\n");
+        });
+    return pem.toString();
   }
 
   /** Gives the document if one of these keys signed it, and as one of these types. */
@@ -77,9 +101,21 @@ public final class KeyRing {
           DocumentType.FORMAT,
           document.get("format"));
       checkArgument(isSigned(document.deepCopy()), "it was changed after it was signed");
+      Instant replaced = replacedAt.get(document.path("key_id").asText());
+      if (replaced != null && type.equals(DocumentType.CERTIFICATE.type)) {
+        checkArgument(!time(document.path("issued_at").asText()).isAfter(replaced.plus(GRACE)), "it is dated after %s, when its key was replaced; fetch the certificate again", replaced);
+      }
       return document;
     } catch (IllegalArgumentException e) {
       throw new NotProvenException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Instant time(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException("\"" + text + "\" is not a time", e);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.cenotaph.system;
 
+import java.io.ByteArrayOutputStream;
+import java.util.zip.ZipInputStream;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -190,6 +193,22 @@ class AuthorityRecoveryTest {
     JsonNode stores = cluster.awaitComplete(id).get("stores");
     has(stores.get("copy"), "lapses", "1");
     has(stores.get("ledger"), "lapses", "0");
+  }
+
+  @Test
+  void aBackupHoldsNoPrivateKey() throws IOException {
+    cluster.look("/v1/public-key").expect(200);
+    backup();
+    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    ByteArrayOutputStream files = new ByteArrayOutputStream();
+    try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(Path.of(backup())))) {
+      while (zip.getNextEntry() != null) {
+        zip.transferTo(files);
+      }
+    }
+
+    // Random bytes survive compression. PKCS #8 puts 04 22 04 20 before an Ed25519 key.
+    assertThat(files.toString(ISO_8859_1)).contains("\3\41\0").doesNotContain("\4\42\4\40");
   }
 
   @Test

@@ -102,7 +102,7 @@ public final class Deployment {
   /** Writes everything. Each node gets a new certificate, and its older ones stay valid. */
   public List<Bundle> write() throws IOException {
     Secrets.createFolder(dir.resolve("hosts"));
-    Secrets.write(Layout.clusterFile(dir), clusterFile(tokens));
+    Secrets.writeCluster(dir, clusterFile(tokens));
     Secrets.write(KeysFile.in(dir), keys);
     List<Bundle> bundles = new ArrayList<>();
     for (Host host : placement.hosts()) {

@@ -51,7 +51,7 @@ final class LayoutWriter {
   /** Writes every node's configuration, and then cluster.json, which so marks a whole layout. */
   void write() throws IOException {
     writeNodes(cluster.nodes());
-    Secrets.write(Layout.clusterFile(dir), cluster);
+    Secrets.writeCluster(dir, cluster);
   }
 
   void writeNodes(List<NodeSpec> nodes) throws IOException {

@@ -47,6 +47,16 @@ final class Secrets {
     PrivateFiles.restrict(folder);
   }
 
+  /** Writes the apps' file, which has only the writer's token, and then cluster.json. */
+  static void writeCluster(Path dir, ClusterFile all) throws IOException {
+    ClusterFile.Tokens writer = new ClusterFile.Tokens("", "", all.tokens().writer());
+    write(
+        dir.resolve("app.json"),
+        new ClusterFile(
+            all.format(), all.clusterId(), all.stores(), all.nodes(), writer, all.caPem()));
+    write(Layout.clusterFile(dir), all);
+  }
+
   /** Replaces a file, in one step, with JSON that only its owner can read. */
   static void write(Path file, Object contents) throws IOException {
     Path draft =

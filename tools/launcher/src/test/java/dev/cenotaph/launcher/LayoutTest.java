@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
@@ -44,6 +45,15 @@ class LayoutTest {
         .content()
         .doesNotContain(ledger.token(), layout.cluster().tokens().operator());
     assertThat(ledger.folders().log()).doesNotStartWith(ledger.self().dataDir());
+  }
+
+  @Test
+  void theAppsFileHasOnlyTheWritersToken() throws IOException {
+    ClusterFile all = Layout.create(dir, plan()).cluster();
+    ClusterFile apps = ClusterFile.read(dir.resolve("app.json"));
+
+    assertThat(apps.tokens()).isEqualTo(new ClusterFile.Tokens("", "", all.tokens().writer()));
+    assertThat(apps.nodes()).isEqualTo(all.nodes());
   }
 
   @Test

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Places, lists, lifts and confirms legal holds. */
 final class HoldRoutes {
+  private static final String PASSED =
+      "\"expires_at\" has passed; leave it out for a hold that lasts until it is lifted";
+
   private final Authority authority;
   private final Controls controls;
   private final Previews previews;
@@ -63,13 +66,17 @@ final class HoldRoutes {
             .setReason(Fields.reason(request.reason()))
             .setExpiresAtMs(Fields.epochMs("expires_at", request.expiresAt()))
             .build();
-    checkArgument(
-        request.expiresAt() == null || hold.getExpiresAtMs() > System.currentTimeMillis(),
-        "\"expires_at\" has passed; leave it out for a hold that lasts until it is lifted");
+    boolean passed =
+        request.expiresAt() != null && hold.getExpiresAtMs() <= System.currentTimeMillis();
+    Control.Builder place = Control.newBuilder().setPlace(hold);
     long number;
     try {
-      number = change(context, Control.newBuilder().setPlace(hold));
+      number =
+          passed
+              ? Calls.await(controls.refuse(place, Calls.caller(context), PASSED)).getNumber()
+              : change(context, place);
     } catch (ConflictException e) {
+      checkArgument(!PASSED.equals(e.getMessage()), PASSED);
       boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();
       throw new Problem(409, e.getMessage()).with("reason", erased ? "erased" : "refused");
     }

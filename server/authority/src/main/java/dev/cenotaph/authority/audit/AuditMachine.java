@@ -53,6 +53,16 @@ public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
         });
   }
 
+  /** For a backup's copy. A recovery makes a new key, so no backup needs the private one. */
+  public void forgetPrivateKey() {
+    using(
+        now -> {
+          now.state().notes().forgetPrivateKey();
+          now.table().dropReplaced((byte) Notes.KEYS);
+          return now;
+        });
+  }
+
   @Override
   public void restore(Path snapshot) throws IOException {
     replace(() -> RocksTable.restored(tableIn(snapshot), folder));

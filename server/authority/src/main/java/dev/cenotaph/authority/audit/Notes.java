@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.audit;
 
 import dev.cenotaph.authority.audit.v1.Acknowledgement;
+import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.authority.audit.v1.NewCheckpoint;
 import dev.cenotaph.authority.audit.v1.NewKey;
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
  * </pre>
  */
 public final class Notes {
+  static final char KEYS = 'K';
+
   private final Table table;
   private final NumberedMessages<StoredAction> actions;
   private final NumberedMessages<SigningKey> keys;
@@ -38,7 +41,7 @@ public final class Notes {
   Notes(Table table) {
     this.table = table;
     actions = new NumberedMessages<>(table, "A", StoredAction.parser());
-    keys = new NumberedMessages<>(table, "K", SigningKey.parser());
+    keys = new NumberedMessages<>(table, String.valueOf(KEYS), SigningKey.parser());
     checkpoints = new NumberedMessages<>(table, "C", Checkpoint.parser());
     marks = new NumberedMessages<>(table, "M", Acknowledgement.parser());
   }
@@ -72,7 +75,7 @@ public final class Notes {
 
   /** A time by which a majority had applied this entry of the fence log. */
   public Optional<Long> acknowledgedAtMs(long position) {
-    return marks.after(position - 1, 1).values().stream().map(Acknowledgement::getAtMs).findFirst();
+    return covering(position).map(Acknowledgement::getAtMs);
   }
 
   public boolean has(Action action) {
@@ -110,9 +113,13 @@ public final class Notes {
       add(change.getAction());
       Optional<SigningKey> replaced = keys.last();
       keys.append(change.getKey());
-      replaced.ifPresent(
-          old -> keys.put(old.getNumber(), old.toBuilder().clearPrivateKey().build()));
+      replaced.ifPresent(old -> keys.put(old.getNumber(), old.toBuilder().clearPrivateKey().setReplacedAtMs(change.getAction().getAtMs()).build()));
     }
+  }
+
+  /** For a copy that will sign nothing until it has a new key. */
+  void forgetPrivateKey() {
+    keys.last().ifPresent(key -> keys.put(key.getNumber(), key.toBuilder().clearPrivateKey().build()));
   }
 
   private void add(NewCheckpoint change) {
@@ -126,16 +133,29 @@ public final class Notes {
           Acknowledgement.newBuilder()
               .setPosition(change.getFencePosition())
               .setAtMs(change.getCheckpoint().getAtMs())
+              .setSource(change.getSource())
               .build());
       checkpoints.append(change.getCheckpoint());
     }
   }
 
-  /** A repeated request is acknowledged again, which must not move the first time. */
   private void add(Acknowledgement mark) {
-    if (acknowledgedAtMs(mark.getPosition()).orElse(Long.MAX_VALUE) > mark.getAtMs()) {
+    if (covering(mark.getPosition()).map(old -> replaces(mark, old)).orElse(true)) {
       marks.put(mark.getPosition(), mark);
     }
+  }
+
+  private Optional<Acknowledgement> covering(long position) {
+    return marks.after(position - 1, 1).values().stream().findFirst();
+  }
+
+  /** A repeated request is acknowledged again, which must not move the first time either way. */
+  private static boolean replaces(Acknowledgement mark, Acknowledgement old) {
+    boolean repeat =
+        mark.getSource() == Source.SOURCE_ANSWER
+            && old.getSource() != Source.SOURCE_LATER
+            && old.getPosition() == mark.getPosition();
+    return mark.getAtMs() < old.getAtMs() && mark.getSource() != Source.SOURCE_LATER && !repeat;
   }
 
   private static byte[] idKey(StoredAction action) {

@@ -4,8 +4,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.v1.Acknowledgement;
+import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Acknowledgements;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.protocol.v1.EraseResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +33,12 @@ final class AcknowledgementTimes {
     this.audit = audit;
   }
 
-  /** Notes that a position is acknowledged now. It never blocks, and drops what does not fit. */
-  void acknowledged(long position) {
-    waiting.offer(now(position));
+  /** Notes that an erasure is acknowledged now. It never blocks, and drops what does not fit. */
+  void acknowledged(EraseResult result) {
+    waiting.offer(
+        now(
+            result.getErasureId(),
+            result.getCreated() ? Source.SOURCE_ANSWER : Source.SOURCE_LATER));
   }
 
   /** Blocks until what has been noted is committed. After a failure it is noted again. */
@@ -54,7 +59,7 @@ final class AcknowledgementTimes {
    * majority apply. It blocks.
    */
   long atMs(long position) {
-    Acknowledgement seen = now(position);
+    Acknowledgement seen = now(position, Source.SOURCE_LATER);
     flush();
     // Another node may have acknowledged it, and be about to record the time.
     for (int waits = 0; waits < FLUSHES_AWAITED && stored(position).isEmpty(); waits++) {
@@ -77,8 +82,9 @@ final class AcknowledgementTimes {
     Calls.await(audit.submit(Note.newBuilder().setAcknowledgements(all).build()));
   }
 
-  private static Acknowledgement now(long position) {
+  private static Acknowledgement now(long position, Source source) {
     return Acknowledgement.newBuilder()
+        .setSource(source)
         .setPosition(position)
         .setAtMs(System.currentTimeMillis())
         .build();

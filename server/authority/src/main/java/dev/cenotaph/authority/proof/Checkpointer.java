@@ -3,6 +3,7 @@ package dev.cenotaph.authority.proof;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.Notes;
+import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.authority.audit.v1.NewCheckpoint;
 import dev.cenotaph.authority.audit.v1.Note;
@@ -104,6 +105,7 @@ final class Checkpointer {
             clusterId, last.getNumber() + 1, Calls.time(nowMs), positions, previous, link.hash());
     return NewCheckpoint.newBuilder()
         .addAllZones(zones.build())
+        .setSource(Source.SOURCE_LATER)
         .setFencePosition(positions.getOrDefault(Log.FENCES.label, 0L))
         .setCheckpoint(
             Checkpoint.newBuilder()

@@ -1,5 +1,9 @@
 package dev.cenotaph.authority.proof;
 
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -22,8 +26,19 @@ record Keys(AuditLog audit) {
 
   /** Every public key that the cluster has had, newest first. */
   KeyRing ring() {
-    return new KeyRing(
-        Lists.reverse(all()).stream().map(key -> key.getPublicKey().toByteArray()).toList());
+    List<byte[]> keys = new ArrayList<>();
+    Map<String, Instant> replacedAt = new HashMap<>();
+    long replacedMs = 0;
+    for (SigningKey key : Lists.reverse(all())) {
+      byte[] publicKey = key.getPublicKey().toByteArray();
+      keys.add(publicKey);
+      // A key with no time was replaced before its successor was.
+      replacedMs = key.getReplacedAtMs() == 0 ? replacedMs : key.getReplacedAtMs();
+      if (replacedMs != 0) {
+        replacedAt.put(KeyRing.idOf(publicKey), Instant.ofEpochMilli(replacedMs));
+      }
+    }
+    return new KeyRing(keys, replacedAt);
   }
 
   /** Gives the new key's id. Calls that overlap may share one rotation. */

@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.audit.AuditMachine;
+import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -56,8 +59,10 @@ public final class BackupRoute implements Consumer<Routes> {
     // Only its owner can read a temporary file.
     Path draft = Files.createTempFile(backups, "draft", null);
     try {
-      replication.saveTo(snapshots);
-      Archive.pack(snapshots, manifest, new BufferedOutputStream(Files.newOutputStream(draft)));
+      Path raft = snapshots.resolve("raft");
+      replication.saveTo(raft);
+      leaveOutPrivateKey(raft, snapshots);
+      Archive.pack(raft, manifest, new BufferedOutputStream(Files.newOutputStream(draft)));
       DurableFiles.sync(draft);
       DurableFiles.rename(draft, file);
     } finally {
@@ -65,6 +70,16 @@ public final class BackupRoute implements Consumer<Routes> {
       Folders.empty(snapshots);
     }
     return new Backup(file.toString(), Files.size(file), manifest.takenAtMs());
+  }
+
+  private static void leaveOutPrivateKey(Path raft, Path scratch) throws IOException {
+    Path whole = Files.createDirectory(scratch.resolve("whole"));
+    Files.move(raft.resolve(Replication.AUDIT), whole.resolve(Replication.AUDIT));
+    try (AuditMachine copy = new AuditMachine(scratch.resolve("table"))) {
+      LogPosition position = new StoppedGroup(whole, Replication.AUDIT).replay(copy, () -> {});
+      copy.forgetPrivateKey();
+      new StoppedGroup(raft, Replication.AUDIT).seed(copy, position);
+    }
   }
 
   private static void catchUp(Group group) {

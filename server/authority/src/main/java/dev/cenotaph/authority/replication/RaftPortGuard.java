@@ -33,6 +33,7 @@ final class RaftPortGuard implements ServerInterceptor {
           RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName());
 
   private final Set<String> others;
+  private final RaftTokens tokens;
   private final StartupGate gate;
   private final RatisMachine machine;
   private final LogFolder logFolder;
@@ -46,8 +47,9 @@ final class RaftPortGuard implements ServerInterceptor {
   /** The transfer in progress. Any earlier one has lost its files, and must not finish. */
   private String snapshotId = "";
 
-  RaftPortGuard(Set<String> others, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
-    this.others = others;
+  RaftPortGuard(MemberConfig member, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
+    others = member.others();
+    tokens = new RaftTokens(member.config());
     this.gate = gate;
     this.machine = machine;
     this.logFolder = logFolder;
@@ -56,7 +58,8 @@ final class RaftPortGuard implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (!METHODS.contains(call.getMethodDescriptor().getFullMethodName()) || !fromMember(call)) {
+    if (!METHODS.contains(call.getMethodDescriptor().getFullMethodName())
+        || !fromMember(call, headers)) {
       call.close(Status.PERMISSION_DENIED.withDescription("Members' Raft only"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
@@ -68,9 +71,11 @@ final class RaftPortGuard implements ServerInterceptor {
     return new Requests<>(call, next.startCall(new Replies<>(call), headers));
   }
 
-  private boolean fromMember(ServerCall<?, ?> call) {
+  private boolean fromMember(ServerCall<?, ?> call, Metadata headers) {
     SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-    return others.stream().anyMatch(member -> Callers.mayBe(session, member));
+    return session == null
+        ? tokens.sender(headers).filter(others::contains).isPresent()
+        : others.stream().anyMatch(member -> Callers.mayBe(session, member));
   }
 
   private boolean admits(Object request) {

@@ -59,6 +59,7 @@ final class RatisServer implements AutoCloseable {
       MemberConfig memberConfig, Machine state, StartupGate gate, AppliedIndex applied)
       throws IOException {
     checkPort(memberConfig);
+    RaftTokens.present(memberConfig);
     UUID id =
         UUID.nameUUIDFromBytes(
             (memberConfig.config().cluster().id() + "/" + memberConfig.group()).getBytes(UTF_8));
@@ -79,8 +80,7 @@ final class RatisServer implements AutoCloseable {
             .setProperties(RatisSettings.properties(memberConfig, storage))
             .setParameters(
                 RatisSettings.parameters(
-                    memberConfig,
-                    new RaftPortGuard(memberConfig.others(), gate, machine, logFolder)))
+                    memberConfig, new RaftPortGuard(memberConfig, gate, machine, logFolder)))
             .build();
     server.start();
     // Ratis makes the folder anew when it formats it.

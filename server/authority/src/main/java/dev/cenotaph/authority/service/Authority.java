@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * What operators ask of any authority node. An answer reflects everything acknowledged before the
@@ -58,7 +57,7 @@ public interface Authority {
   CompletableFuture<Long> position();
 
   /** Tells a listener, which must not block, the highest erasure of each call acknowledged here. */
-  void watchAcknowledgements(LongConsumer listener);
+  void watchAcknowledgements(Consumer<EraseResult> listener);
 
   /** Hands a listener, which must not block, each call to erase as it is submitted. */
   void watchEraseCalls(Consumer<CompletableFuture<?>> listener);

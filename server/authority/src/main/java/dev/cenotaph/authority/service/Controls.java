@@ -60,6 +60,18 @@ public final class Controls {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
   }
 
+  /**
+   * For a control that this node finds out of order. It fails with the objection as a conflict, and
+   * so do its later sendings, unless an earlier one has had another outcome.
+   */
+  public CompletableFuture<Outcome> refuse(
+      Control.Builder control, Requester caller, String objection) {
+    Change asked = of(control.setMaxHolds(MAX_HOLDS)).build();
+    Change.Builder change = asked.toBuilder();
+    change.getCallBuilder().setObjection(objection);
+    return calls.send(asked, change, caller).thenCompose(this::onceAudited);
+  }
+
   public CompletableFuture<Outcome> change(Control.Builder control, String by) {
     return change(control, Requester.named(by));
   }

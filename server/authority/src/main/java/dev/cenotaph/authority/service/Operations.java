@@ -20,12 +20,12 @@ import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.protocol.v1.SubjectState;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Checks operators' requests and turns them into changes and reads. */
 final class Operations implements Authority {
@@ -35,7 +35,7 @@ final class Operations implements Authority {
   private final Access access;
   private final CallSender calls;
   private final CompletionWaits waits;
-  private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<EraseResult>> listeners = new CopyOnWriteArrayList<>();
   private final List<Consumer<CompletableFuture<?>>> callListeners = new CopyOnWriteArrayList<>();
   private final Custodian custodian;
   private final Controls controls;
@@ -82,15 +82,17 @@ final class Operations implements Authority {
   }
 
   private List<EraseResult> announce(List<EraseResult> results) {
-    long highest = results.stream().mapToLong(EraseResult::getErasureId).max().orElse(0);
-    if (highest > 0) {
-      listeners.forEach(listener -> listener.accept(highest));
-    }
+    results.stream()
+        .filter(result -> result.getErasureId() > 0)
+        .max(
+            Comparator.comparingLong(EraseResult::getErasureId)
+                .thenComparing(EraseResult::getCreated))
+        .ifPresent(highest -> listeners.forEach(listener -> listener.accept(highest)));
     return results;
   }
 
   @Override
-  public void watchAcknowledgements(LongConsumer listener) {
+  public void watchAcknowledgements(Consumer<EraseResult> listener) {
     listeners.add(listener);
   }
 
@@ -174,8 +176,9 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<Void> retire(String store, List<String> replicas, Requester caller) {
+    Change asked = Change.newBuilder().setRetire(store).build();
     return calls
-        .send(Change.newBuilder().setRetire(store).addAllReplicas(replicas), caller)
+        .send(asked, asked.toBuilder().addAllReplicas(replicas), caller)
         .thenAccept(outcome -> {});
   }
 

@@ -2,13 +2,18 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.SubjectChange;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether an operator's call may still take effect. A sending can wait at a paused node for
@@ -19,11 +24,14 @@ import java.util.function.Supplier;
  * its target with a new revision, and a call that has not seen the stamp is overtaken. It is sent
  * again only if its caller still waits.
  *
- * <p>Erasures are too many to stamp, and need not be: once one is judged, the same request can have
- * an effect only after a reopening, a cancellation or a confirmation of the holds.
+ * <p>All decisions about one subject share a target, since any can undo another. An erasure stamps
+ * it too, unless it makes the tombstone, which no earlier call can undo. Erasures do not overtake
+ * one another: only a reopening, a cancellation or a confirmation of the holds does.
  */
 final class CallLedger {
   private static final String CONFIRMATION = "confirmation";
+  private static final String SUBJECT = "subject ";
+  private static final String SPARED = "spared ";
 
   private final FenceLog log;
   private final ControlLedger controls;
@@ -52,12 +60,28 @@ final class CallLedger {
     if (change.getSeenRevision() < era || overtaken(change)) {
       return Outcome.newBuilder().setOvertaken(true);
     }
-    Outcome.Builder outcome = judge.get();
+    String objection = change.getCall().getObjection();
+    Outcome.Builder outcome = objection.isEmpty() ? judge.get() : FenceState.conflict(objection);
     records.put(change.getCall().getId(), outcome.build());
-    if (!change.hasErase()) {
-      records.stamp(target(change), revise.getAsLong());
+    List<String> targets = stamped(change, outcome);
+    if (!targets.isEmpty()) {
+      long revision = revise.getAsLong();
+      targets.forEach(target -> records.stamp(target, revision));
     }
     return outcome;
+  }
+
+  private List<String> stamped(Change change, Outcome.Builder outcome) {
+    if (change.hasErase()) {
+      List<EraseResult> results = outcome.getErased().getResultsList();
+      return IntStream.range(0, results.size())
+          .filter(i -> !results.get(i).getCreated())
+          .mapToObj(i -> SUBJECT + change.getErase().getSubjects(i).getSubject())
+          .toList();
+    }
+    return change.hasReopen() || change.getControl().hasCancel()
+        ? List.of(target(change), SPARED + subjectOf(change))
+        : List.of(target(change));
   }
 
   private boolean overtaken(Change change) {
@@ -73,10 +97,12 @@ final class CallLedger {
   private boolean sparedAfter(SubjectChange change, long revision) {
     String subject = change.getSubject();
     long generation = log.generation(subject);
+    boolean everSpared =
+        generation > Generations.FIRST || controls.holds().cancelledAfter(subject, 0);
     return !Generations.isTombstone(generation)
         && EraseJudge.expects(change, generation)
         && (controls.holds().cancelledAfter(subject, revision)
-            || (generation > Generations.FIRST && stampedAfter(reopening(subject), revision)));
+            || (everSpared && stampedAfter(SPARED + subject, revision)));
   }
 
   private boolean stampedAfter(String target, long revision) {
@@ -84,9 +110,12 @@ final class CallLedger {
   }
 
   /** Calls that can undo or repeat one another have the same target. */
-  private static String target(Change change) {
+  private String target(Change change) {
+    String subject = subjectOf(change);
+    if (!subject.isEmpty()) {
+      return SUBJECT + subject;
+    }
     return switch (change.getKindCase()) {
-      case REOPEN -> reopening(change.getReopen().getSubject());
       case REGISTER, ADD_COPIES, RETIRE -> "registry";
       case PURGE -> "purge";
       case RECHECK -> "recheck " + change.getRecheck();
@@ -99,9 +128,6 @@ final class CallLedger {
 
   private static String target(Control control) {
     return switch (control.getKindCase()) {
-      case PLACE -> "holds of " + control.getPlace().getSubject();
-      case LIFT -> "hold " + control.getLift();
-      case CANCEL -> "request " + control.getCancel();
       case CONFIRM_HOLDS -> CONFIRMATION;
       case CREATE_TOKEN -> "token " + control.getCreateToken().getToken().getName();
       case REVOKE_TOKEN -> "token " + control.getRevokeToken().getToken().getName();
@@ -111,7 +137,20 @@ final class CallLedger {
     };
   }
 
-  private static String reopening(String subject) {
-    return "reopening " + subject;
+  /** Empty unless the change reopens a subject, or names a hold or a request that exists. */
+  private String subjectOf(Change change) {
+    Control control = change.getControl();
+    return switch (control.getKindCase()) {
+      case PLACE -> control.getPlace().getSubject();
+      case LIFT -> controls.holds().book().hold(control.getLift()).map(Hold::getSubject).orElse("");
+      case CANCEL ->
+          controls
+              .holds()
+              .book()
+              .request(control.getCancel())
+              .map(HeldRequest::getSubject)
+              .orElse("");
+      default -> change.getReopen().getSubject();
+    };
   }
 }

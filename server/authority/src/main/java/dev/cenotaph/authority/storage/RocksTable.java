@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.storage;
 
+import org.rocksdb.CompactRangeOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -83,6 +84,17 @@ public final class RocksTable implements Table, AutoCloseable {
         Checkpoint checkpoint = Checkpoint.create(db)) {
       db.flush(flush);
       checkpoint.createCheckpoint(folder.toString());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Rewrites the files that hold keys under a prefix, so that none keeps a replaced value. */
+  public void dropReplaced(byte prefix) {
+    try (CompactRangeOptions all = new CompactRangeOptions().setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+        FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(flush);
+      db.compactRange(db.getDefaultColumnFamily(), new byte[] {prefix}, new byte[] {(byte) (prefix + 1)}, all);
     } catch (RocksDBException e) {
       throw failure(e);
     }

@@ -54,6 +54,20 @@ class AccessTest {
   }
 
   @Test
+  void withoutTlsARaftPortNeedsAMembersToken() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      cluster.startAll().commit(1, "X");
+      String raft = cluster.config(0).self().raft().get(0);
+
+      assertThat(call(Channels.client(raft, "", null), VOTE))
+          .isEqualTo(Status.Code.PERMISSION_DENIED);
+      assertThat(call(Channels.peer(cluster.config(Cluster.STORE_NODE), raft), VOTE))
+          .isEqualTo(Status.Code.PERMISSION_DENIED);
+      assertThat(cluster.read(2)).containsExactly("X");
+    }
+  }
+
+  @Test
   void aBadSetUpIsAClearError() throws Exception {
     try (Cluster cluster = new Cluster(root, 3)) {
       NodeConfig good = cluster.config(0);

@@ -32,9 +32,10 @@ class RepeatedAppendTest {
 
   @Test
   void neitherCopyIsAcknowledgedBeforeTheSync(@TempDir Path root) throws Exception {
+    Cluster cluster = new Cluster(root, 3);
     MemberConfig memberConfig =
-        new MemberConfig(
-            new Cluster(root, 3).config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
+        new MemberConfig(cluster.config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
+    RaftTokens.present(new MemberConfig(cluster.config(1), Replication.FENCE, 0, SnapshotInterval.DEFAULT));
     StartupGate gate = new StartupGate(memberConfig.others());
     gate.adopt(new StartupGate.Floor(0, LogPosition.NONE));
     CompletableFuture<Boolean> disk = new CompletableFuture<>();

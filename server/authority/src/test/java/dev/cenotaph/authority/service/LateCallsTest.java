@@ -129,6 +129,60 @@ class LateCallsTest extends AuthorityFixture {
   }
 
   @Test
+  void anAbandonedReopeningUndoesNoRepeatedErasure() {
+    complete(erase("a"), "a");
+    Requester gaveUp = givesUpThen(() -> erase("a", keyed("again")));
+
+    assertFails(authority.reopen(change("a", 2), gaveUp), UnavailableException.class);
+    assertThat(generation("a")).isEqualTo(2);
+  }
+
+  @Test
+  void noAbandonedDecisionAboutAHeldSubjectUndoesTheOppositeOne() {
+    long hold = control(place("a"), keyed("place")).getNumber();
+    long request = erase("a", keyed("erase")).getHeldRequest();
+    Control.Builder lift = Control.newBuilder().setLift(hold);
+    Control.Builder cancel = Control.newBuilder().setCancel(request);
+
+    assertAbandoned(lift, () -> control(place("a"), keyed("place again")));
+    assertAbandoned(cancel, () -> erase("a", keyed("erase again")));
+    control(cancel, keyed("cancel"));
+    Requester eraser = givesUpThen(() -> control(cancel, keyed("cancel again")));
+    assertFails(eraseCall("a", eraser), UnavailableException.class);
+    assertAbandoned(place("a"), () -> control(lift, keyed("lift")));
+
+    assertThat(generation("a")).isEqualTo(1);
+    View view = answer(authority.controls().read(now -> now));
+    assertThat(view.controls().holds().activeOn("a")).isEmpty();
+  }
+
+  @Test
+  void aCallThatItsNodeRefusedStaysRefusedAndOneThatTookEffectIsNotRefused() {
+    assertFails(
+        authority.controls().refuse(place("a"), keyed("one"), "No"), ConflictException.class);
+    assertFails(authority.controls().change(place("a"), keyed("one")), ConflictException.class);
+
+    long hold = control(place("a"), keyed("two")).getNumber();
+    assertThat(
+            ended(authority.controls().refuse(place("a"), keyed("two"), "No")).join().getNumber())
+        .isEqualTo(hold);
+  }
+
+  @Test
+  void aCopyOfARefusedRetirementStaysRefusedOnceTheReplicaHasGone() {
+    ended(authority.register("copy", 1, "ann")).join();
+    assertFails(authority.retire("search", List.of("copy"), keyed("one")), ConflictException.class);
+    ended(authority.retire("copy", "ann")).join();
+
+    assertFails(authority.retire("search", List.of(), keyed("one")), ConflictException.class);
+  }
+
+  private void assertAbandoned(Control.Builder control, Runnable next) {
+    assertFails(
+        authority.controls().change(control, givesUpThen(next)), UnavailableException.class);
+  }
+
+  @Test
   void aCallThatIsOvertakenWhileItsCallerWaitsTakesEffect() {
     AtomicBoolean overtaken = new AtomicBoolean();
     Runnable once =

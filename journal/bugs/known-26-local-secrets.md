@@ -1,0 +1,26 @@
+# Open Raft ports, and the operator's token in the apps' file
+
+## Found by
+
+Both were caveats in the manual.
+
+## How it showed
+
+By reading: in a cluster with no TLS, a vote or an append needed no token. The app example read `cluster.json`, which holds the operator's token.
+
+## Cause
+
+Ratis has no setting for a header on its calls, so only TLS named the caller. One file served operators and apps.
+
+## Fix
+
+`RaftTokens` adds the node's token to Ratis's calls, through a process-wide hook in Ratis's own copy of gRPC, and a port without TLS needs another member's token.
+The launcher writes `app.json`, with only the writer's token, and the manual's app reads that.
+
+## Test
+
+`AccessTest.withoutTlsARaftPortNeedsAMembersToken` and `LayoutTest.theAppsFileHasOnlyTheWritersToken`.
+
+## Cost
+
+One hash for each Raft stream or vote. The hook is internal to gRPC, so a new Ratis may move it. A local account that listens on a stopped node's port still receives tokens, which only TLS prevents.

@@ -1,0 +1,46 @@
+package dev.cenotaph.authority.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.audit.v1.Acknowledgement;
+import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
+import dev.cenotaph.authority.audit.v1.Acknowledgements;
+import dev.cenotaph.authority.audit.v1.Checkpoint;
+import dev.cenotaph.authority.audit.v1.NewCheckpoint;
+import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.storage.RocksTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NotesTest {
+  @Test
+  void aSlowClockMovesNoTimeOfAcknowledgement(@TempDir Path folder) throws IOException {
+    try (RocksTable table = RocksTable.empty(folder)) {
+      Notes notes = new Notes(table);
+      notes.apply(mark(2, 1050, Source.SOURCE_LATER));
+      notes.apply(mark(2, 1000, Source.SOURCE_ANSWER));
+
+      notes.apply(mark(1, 30, Source.SOURCE_LATER));
+      notes.apply(mark(2, 20, Source.SOURCE_ANSWER));
+      NewCheckpoint.Builder checkpoint =
+          NewCheckpoint.newBuilder()
+              .setCheckpoint(Checkpoint.newBuilder().setNumber(1).setAtMs(10))
+              .setFencePosition(2)
+              .setSource(Source.SOURCE_LATER);
+      notes.apply(Note.newBuilder().setCheckpoint(checkpoint).build());
+
+      assertThat(notes.acknowledgedAtMs(1)).contains(1000L);
+      assertThat(notes.acknowledgedAtMs(2)).contains(1000L);
+    }
+  }
+
+  private static Note mark(long position, long atMs, Source source) {
+    Acknowledgement.Builder mark =
+        Acknowledgement.newBuilder().setPosition(position).setAtMs(atMs).setSource(source);
+    return Note.newBuilder()
+        .setAcknowledgements(Acknowledgements.newBuilder().addMarks(mark))
+        .build();
+  }
+}
