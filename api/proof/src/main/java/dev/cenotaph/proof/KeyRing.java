@@ -1,11 +1,5 @@
 package dev.cenotaph.proof;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.regex.MatchResult;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,10 +11,16 @@ import java.security.KeyFactory;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** The public keys that someone trusts, which check signed documents. */
@@ -28,7 +28,8 @@ public final class KeyRing {
   private static final String BEGIN = "-----BEGIN PUBLIC KEY-----";
   private static final String END = "-----END PUBLIC KEY-----";
   private static final String REPLACED = "Replaced at ";
-  private static final Pattern BLOCK = Pattern.compile("(?:" + REPLACED + "(\\S+)\\s+)?" + BEGIN + "([^-]*)" + END);
+  private static final Pattern BLOCK =
+      Pattern.compile("(?:" + REPLACED + "(\\S+)\\s+)?" + BEGIN + "([^-]*)" + END);
 
   /** For a certificate that was being made during a rotation, or by a node whose clock is ahead. */
   private static final Duration GRACE = Duration.ofMinutes(5);
@@ -81,7 +82,13 @@ public final class KeyRing {
           if (replacedAt.containsKey(id)) {
             pem.append(REPLACED + replacedAt.get(id) + "\n");
           }
-          pem.append(BEGIN + "\n" + Base64.getEncoder().encodeToString(key.getEncoded()) + "\n" + END + "\n");
+          pem.append(
+              BEGIN
+                  + "\n"
+                  + Base64.getEncoder().encodeToString(key.getEncoded())
+                  + "\n"
+                  + END
+                  + "\n");
         });
     return pem.toString();
   }
@@ -103,7 +110,10 @@ public final class KeyRing {
       checkArgument(isSigned(document.deepCopy()), "it was changed after it was signed");
       Instant replaced = replacedAt.get(document.path("key_id").asText());
       if (replaced != null && type.equals(DocumentType.CERTIFICATE.type)) {
-        checkArgument(!time(document.path("issued_at").asText()).isAfter(replaced.plus(GRACE)), "it is dated after %s, when its key was replaced; fetch the certificate again", replaced);
+        checkArgument(
+            !time(document.path("issued_at").asText()).isAfter(replaced.plus(GRACE)),
+            "it is dated after %s, when its key was replaced; fetch the certificate again",
+            replaced);
       }
       return document;
     } catch (IllegalArgumentException e) {

@@ -1,6 +1,5 @@
 package dev.cenotaph.proof;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.protocol.Json;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -39,15 +39,23 @@ class SignatureTest {
 
   @Test
   void aReplacedKeyVouchesForNoLaterCertificate() {
-    Map<String, Instant> replaced = Map.of(KeyRing.idOf(signer.publicKey()), Instant.parse("2027-01-02T00:00:00Z"));
-    KeyRing ring = KeyRing.fromPem(new KeyRing(List.of(Signer.generate().publicKey(), signer.publicKey()), replaced).toPem());
+    Map<String, Instant> replaced =
+        Map.of(KeyRing.idOf(signer.publicKey()), Instant.parse("2027-01-02T00:00:00Z"));
+    KeyRing ring =
+        KeyRing.fromPem(
+            new KeyRing(List.of(Signer.generate().publicKey(), signer.publicKey()), replaced)
+                .toPem());
 
     assertThat(ring.verify(issued("2027-01-01T00:00:00Z"), DocumentType.CERTIFICATE)).isNotEmpty();
-    assertThatThrownBy(() -> ring.verify(issued("2027-01-03T00:00:00Z"), DocumentType.CERTIFICATE)).hasMessageContaining("its key was replaced");
+    assertThatThrownBy(() -> ring.verify(issued("2027-01-03T00:00:00Z"), DocumentType.CERTIFICATE))
+        .hasMessageContaining("its key was replaced");
   }
 
   private byte[] issued(String at) {
-    return signer.sign(DocumentType.CERTIFICATE, Map.of("issued_at", at)).toString().getBytes(UTF_8);
+    return signer
+        .sign(DocumentType.CERTIFICATE, Map.of("issued_at", at))
+        .toString()
+        .getBytes(UTF_8);
   }
 
   @Test

@@ -1,10 +1,8 @@
 package dev.cenotaph.system;
 
-import java.io.ByteArrayOutputStream;
-import java.util.zip.ZipInputStream;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +15,7 @@ import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.Json;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

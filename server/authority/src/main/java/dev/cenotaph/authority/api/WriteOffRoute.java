@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.api;
 
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
@@ -36,12 +37,13 @@ record WriteOffRoute(Controls controls) {
       throw new Problem(404, "No store node has this name");
     }
     Optional<String> obstacle = Calls.await(controls.read(view -> obstacle(view, node)));
-    if (obstacle.isPresent()) {
-      throw new Problem(409, obstacle.get());
-    }
     Control.Builder order =
         Control.newBuilder().setWriteOff(WriteOff.newBuilder().setNode(node).setReason(reason));
-    Calls.await(controls.change(order, Calls.caller(context)));
+    Requester caller = Calls.caller(context);
+    Calls.await(
+        obstacle.isPresent()
+            ? controls.refuse(order, caller, obstacle.get())
+            : controls.change(order, caller));
     Bodies.write(context, new Answer(node, Calls.await(controls.read(view -> disks(view, node)))));
   }
 

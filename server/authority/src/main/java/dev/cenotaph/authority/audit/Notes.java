@@ -113,13 +113,21 @@ public final class Notes {
       add(change.getAction());
       Optional<SigningKey> replaced = keys.last();
       keys.append(change.getKey());
-      replaced.ifPresent(old -> keys.put(old.getNumber(), old.toBuilder().clearPrivateKey().setReplacedAtMs(change.getAction().getAtMs()).build()));
+      replaced.ifPresent(
+          old ->
+              keys.put(
+                  old.getNumber(),
+                  old.toBuilder()
+                      .clearPrivateKey()
+                      .setReplacedAtMs(change.getAction().getAtMs())
+                      .build()));
     }
   }
 
   /** For a copy that will sign nothing until it has a new key. */
   void forgetPrivateKey() {
-    keys.last().ifPresent(key -> keys.put(key.getNumber(), key.toBuilder().clearPrivateKey().build()));
+    keys.last()
+        .ifPresent(key -> keys.put(key.getNumber(), key.toBuilder().clearPrivateKey().build()));
   }
 
   private void add(NewCheckpoint change) {

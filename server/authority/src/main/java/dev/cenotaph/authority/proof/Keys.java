@@ -1,9 +1,5 @@
 package dev.cenotaph.authority.proof;
 
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -13,7 +9,11 @@ import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Signer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The cluster's signing keys, which the audit group replicates. Every call blocks. */
 record Keys(AuditLog audit) {

@@ -1,13 +1,13 @@
 package dev.cenotaph.authority.recovery;
 
-import dev.cenotaph.authority.audit.AuditMachine;
-import dev.cenotaph.authority.replication.LogPosition;
-import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.http.Bodies;

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.storage;
 
-import org.rocksdb.CompactRangeOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
@@ -91,10 +91,14 @@ public final class RocksTable implements Table, AutoCloseable {
 
   /** Rewrites the files that hold keys under a prefix, so that none keeps a replaced value. */
   public void dropReplaced(byte prefix) {
-    try (CompactRangeOptions all = new CompactRangeOptions().setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+    try (CompactRangeOptions all =
+            new CompactRangeOptions()
+                .setBottommostLevelCompaction(
+                    CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
         FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
       db.flush(flush);
-      db.compactRange(db.getDefaultColumnFamily(), new byte[] {prefix}, new byte[] {(byte) (prefix + 1)}, all);
+      db.compactRange(
+          db.getDefaultColumnFamily(), new byte[] {prefix}, new byte[] {(byte) (prefix + 1)}, all);
     } catch (RocksDBException e) {
       throw failure(e);
     }

@@ -191,7 +191,9 @@ class CertificateTest extends ApiTest {
     assertThat(keys().verify(old, DocumentType.CERTIFICATE))
         .isEqualTo(oldKey.verify(old, DocumentType.CERTIFICATE));
     assertThat(certificate(FIRST).get("key_id")).isEqualTo(newId);
-    assertThat(api.get("/v1/public-key").text()).startsWith("-----BEGIN").containsOnlyOnce("Replaced at 2");
+    assertThat(api.get("/v1/public-key").text())
+        .startsWith("-----BEGIN")
+        .containsOnlyOnce("Replaced at 2");
     byte[] fresh = api.get(FIRST).text().getBytes(UTF_8);
     assertThatThrownBy(() -> oldKey.verify(fresh, DocumentType.CERTIFICATE))
         .hasMessageContaining("fetch the public key again");

@@ -35,7 +35,8 @@ class RepeatedAppendTest {
     Cluster cluster = new Cluster(root, 3);
     MemberConfig memberConfig =
         new MemberConfig(cluster.config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
-    RaftTokens.present(new MemberConfig(cluster.config(1), Replication.FENCE, 0, SnapshotInterval.DEFAULT));
+    RaftTokens.present(
+        new MemberConfig(cluster.config(1), Replication.FENCE, 0, SnapshotInterval.DEFAULT));
     StartupGate gate = new StartupGate(memberConfig.others());
     gate.adopt(new StartupGate.Floor(0, LogPosition.NONE));
     CompletableFuture<Boolean> disk = new CompletableFuture<>();
