@@ -25,4 +25,12 @@ public interface Purger {
    * back the older answer too. Any thread may call.
    */
   Positions purged() throws IOException;
+
+  /**
+   * About how many bytes a purge would write, or 0 if that is not known. A large store is purged
+   * earlier and faster, to meet its deadline. It may block.
+   */
+  default long bytes() throws IOException {
+    return 0;
+  }
 }

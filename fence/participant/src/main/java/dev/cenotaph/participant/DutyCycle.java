@@ -64,6 +64,11 @@ public final class DutyCycle implements Throttle {
     return Math.pow(GENTLE, 1 - Doubles.constrainToRange(urgency, 0, 1));
   }
 
+  /** The least time that writing this much counts as. */
+  public static long nanosFor(long bytes) {
+    return bytes * NANOS_PER_BYTE;
+  }
+
   @Override
   public void wrote(long bytes) {
     stintBytes.addAndGet(bytes);
@@ -78,7 +83,7 @@ public final class DutyCycle implements Throttle {
   @Override
   public void rest() {
     long startNanos = nanos.getAsLong();
-    long workedNanos = Math.max(startNanos - stintStartNanos, stintBytes.get() * NANOS_PER_BYTE);
+    long workedNanos = Math.max(startNanos - stintStartNanos, nanosFor(stintBytes.get()));
     double stretch = stretches.getAsDouble();
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {

@@ -61,6 +61,9 @@ final class Purging {
   /** How long before the deadline a purge starts. */
   private volatile long leadNanos;
 
+  /** How long a purge of a store of this size would take a slow disk, with no rests. */
+  private volatile long workNanos;
+
   private boolean busy;
   private String lastError = "";
   private volatile boolean stopped;
@@ -125,7 +128,7 @@ final class Purging {
     Positions standing = context.lapses().standing();
     owed = owed.intersect(standing);
     Positions asked = Positions.range(1, purgeThrough);
-    if (!owed.intersect(asked).isEmpty() || (!owed.isEmpty() && leftNanos() <= leadNanos)) {
+    if (!owed.intersect(asked).isEmpty() || (!owed.isEmpty() && leftNanos() <= lead())) {
       purge(standing);
       return;
     }
@@ -135,6 +138,21 @@ final class Purging {
     } else if (owed.isEmpty()) {
       cleanAt = loop.nanos();
     }
+  }
+
+  /** The last purge's time says nothing after a restart, or of a store that has grown. */
+  private long lead() {
+    return Math.max(leadNanos, Math.min(3 * workNanos, deadlineNanos));
+  }
+
+  /**
+   * A purge is gentle at the time when it is due to start. It then speeds up, and takes no rests
+   * once half of the time to the deadline has gone. An erasure may just miss one purge and wait for
+   * the next, so the rests never stretch one beyond half the deadline.
+   */
+  private double share() {
+    double least = Math.min(1, 2.0 * workNanos / deadlineNanos);
+    return Math.max(least, DutyCycle.shareAt(2 - 2.0 * leftNanos() / lead()));
   }
 
   private long leftNanos() {
@@ -148,7 +166,14 @@ final class Purging {
   private void search(Positions positions) {
     busy = true;
     worker.call(
-        () -> Sweep.positionsOf(Sweep.owedBy(context.identity(), context.fences(), positions)),
+        () -> {
+          Positions own =
+              Sweep.positionsOf(Sweep.owedBy(context.identity(), context.fences(), positions));
+          if (!own.isEmpty()) {
+            workNanos = DutyCycle.nanosFor(purger.bytes());
+          }
+          return own;
+        },
         own -> {
           busy = false;
           owed = owed.plus(own).plus(positions.intersect(context.lapses().ever()));
@@ -161,10 +186,7 @@ final class Purging {
     busy = true;
     long beganAt = loop.nanos();
     PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
-    // The purge is gentle at the time when it is due to start. It then speeds up, and takes no
-    // rests once half of the time to the deadline has gone.
-    DutyCycle cycle =
-        new DutyCycle(loop::nanos, () -> DutyCycle.shareAt(2 - 2.0 * leftNanos() / leadNanos));
+    DutyCycle cycle = new DutyCycle(loop::nanos, this::share);
     running = cycle;
     if (stopped) {
       cycle.cancel();

@@ -1,12 +1,15 @@
 package dev.cenotaph.store.data;
 
+import com.google.common.io.Files;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Purger;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 
 /** Purges one incarnation's engine, and the files that feed it. */
@@ -15,6 +18,7 @@ final class IncarnationPurger implements Purger {
   private final JournaledEngine engine;
   private final InboundFiles inbound;
   private final PurgeMark mark;
+  private final Path folder;
   private volatile boolean stopped;
 
   IncarnationPurger(
@@ -22,7 +26,8 @@ final class IncarnationPurger implements Purger {
     this.incarnation = incarnation;
     this.engine = engine;
     this.inbound = inbound;
-    mark = new PurgeMark(data.current());
+    folder = data.current();
+    mark = new PurgeMark(folder);
   }
 
   @Override
@@ -43,6 +48,16 @@ final class IncarnationPurger implements Purger {
   @Override
   public Positions purged() throws IOException {
     return inbound.purgedOf(mark.read());
+  }
+
+  /** The engine deletes files meanwhile, and those count as nothing. */
+  @Override
+  public long bytes() {
+    long bytes = 0;
+    for (File file : Files.fileTraverser().breadthFirst(folder.toFile())) {
+      bytes += file.length();
+    }
+    return bytes;
   }
 
   /** Waits for a purge in progress to stop at its next step. None starts afterwards. */
