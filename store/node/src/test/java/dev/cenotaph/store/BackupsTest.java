@@ -6,19 +6,28 @@ import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.Engines;
+import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.PurgeMark;
+import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.contract.Residue;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +72,44 @@ class BackupsTest {
       assertThat(node.keysOf("bob")).isEqualTo(keys(0, 15));
       assertThat(node.count("ann")).isZero();
     }
+  }
+
+  @Test
+  void aBackupThatFailsOnceItIsInPlaceIsRemoved() throws Exception {
+    TestNode node = new TestNode(dir, StoreKind.APPEND_LOG);
+    Backups backups = node.backups();
+    try (var engine = JournaledEngine.open(dir.resolve("data"), BackupsTest::spoilingSnapshots)) {
+      assertThatThrownBy(() -> backups.take(engine, LogMarker.NONE))
+          .hasMessageContaining("0000000001");
+    }
+    assertThat(node.layout().backups()).isEmptyDirectory();
+  }
+
+  /** An engine whose backups cannot be read back. */
+  private static RowEngine spoilingSnapshots(Path folder) throws IOException {
+    RowEngine real = Engines.of(StoreKind.APPEND_LOG).open(folder);
+    return Reflection.newProxy(
+        RowEngine.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("snapshot")) {
+            Files.writeString(((Path) arguments[0]).resolveSibling("purged"), "spoilt");
+          }
+          return method.invoke(real, arguments);
+        });
+  }
+
+  @Test
+  void aSetAsideBackupOutlivesAStartOnAFastClock() throws Exception {
+    TestNode node = new TestNode(dir, StoreKind.APPEND_LOG);
+    Path aside;
+    try (var engine = JournaledEngine.open(dir.resolve("data"), Engines.of(StoreKind.APPEND_LOG))) {
+      aside = node.backups().takeAside(engine, LogMarker.NONE).folder();
+    }
+    InstantSource fast = InstantSource.offset(InstantSource.system(), Duration.ofDays(1000));
+
+    new Backups(node.config().cluster().store("main"), node.layout(), fast).prune();
+
+    KnownBug.expectedToFail("core-9", () -> assertThat(aside).exists());
   }
 
   @ParameterizedTest(name = "after the switch: {0}")

@@ -5,17 +5,22 @@ import static dev.cenotaph.store.TestNode.copy;
 import static dev.cenotaph.store.TestNode.delete;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.data.FolderOwner;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +101,27 @@ class DiskIdentityTest {
     RepairReport report = node.repair(RepairOptions.NONE);
     assertThat(report.kept().offset()).isEqualTo(5);
     assertThat(report.recordedOffset()).isEqualTo(8);
+  }
+
+  @Test
+  void aDiskThatIsPutBackToJustAfterTheLastMarkIsNoticed() throws Exception {
+    until(() -> node.record.log.orElseThrow().getOffset() == 5);
+    node.record.reachable = false;
+    Awaitility.await()
+        .ignoreException(NoSuchFileException.class)
+        .untilAsserted(() -> copy(node.layout().writes(), dir.resolve("old")));
+    node.put("ann", 5, 6);
+    node.close();
+    delete(node.layout().data());
+    copy(dir.resolve("old"), node.layout().writes());
+    node.record.reachable = true;
+
+    node.start(NO_TRIMMING);
+    Callable<String> verdict =
+        () -> requireNonNullElse(node.store().status().notServing(), "serves");
+    until(() -> verdict.call().matches("serves|.*may be lost.*"));
+
+    KnownBug.expectedToFail("known-15", () -> assertThat(verdict.call()).contains("may be lost"));
   }
 
   @Test

@@ -149,6 +149,17 @@ class ReplicaTest {
   }
 
   @Test
+  void whatItHasReceivedIsDurableOnceTheWritesPause() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    var data = new DataFolder(replica.layout().data());
+    until(() -> data.marker().offset() == 10);
+
+    primary.put("ann", 10, 15);
+
+    until(() -> data.marker().offset() == 15);
+  }
+
+  @Test
   void afterACrashItServesNothingOlderThanItHasServed() throws Exception {
     startBoth(StoreKind.KEY_VALUE);
     replica.close();

@@ -7,9 +7,11 @@ import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /**
  * Small JSON files on a {@link Disk}, each replaced in one step. A file's first field is the
@@ -54,12 +56,20 @@ public final class JsonFiles {
     }
   }
 
-  /** The same, and gives an older release's file its checksum. Nothing else may be writing it. */
+  /**
+   * The same, and gives an older release's file its checksum if the disk has room. Nothing else may
+   * be writing it.
+   */
   public static <T> Optional<T> upgrade(Disk folder, String name, Class<T> type) {
     Optional<T> value = read(folder, name, type);
     byte[] stored = folder.contents(name);
     if (stored != null && !hasChecksum(stored)) {
-      write(folder, name, value.orElseThrow());
+      try {
+        write(folder, name, value.orElseThrow());
+      } catch (UncheckedIOException e) {
+        LoggerFactory.getLogger(JsonFiles.class)
+            .warn("{}/{} has no checksum until the next start: {}", folder, name, e.getMessage());
+      }
     }
     return value;
   }

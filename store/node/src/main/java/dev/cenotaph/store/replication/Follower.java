@@ -46,6 +46,7 @@ public final class Follower {
   private volatile boolean primaryChanged;
   private volatile @Nullable String obstacle;
   private volatile long heardNanos;
+  private volatile long receivedNanos;
   private volatile @Nullable String trouble = "It has not reached its primary yet";
 
   /** Stands for the pause before the next connection, if one is under way. On the loop. */
@@ -72,6 +73,7 @@ public final class Follower {
     replayer = data.replayer();
     lag = new Lag(loop::nanos);
     heardNanos = loop.nanos();
+    receivedNanos = heardNanos;
   }
 
   public void start() {
@@ -127,6 +129,11 @@ public final class Follower {
   /** For how long the primary has sent nothing. */
   public Duration silence() {
     return Duration.ofNanos(loop.nanos() - heardNanos);
+  }
+
+  /** For how long the primary has sent no record. */
+  Duration idleness() {
+    return Duration.ofNanos(loop.nanos() - receivedNanos);
   }
 
   private void later(Runnable step) {
@@ -290,6 +297,7 @@ public final class Follower {
         files.receive(piece.getValueOffset(), piece.getValue());
       }
       if (piece.getFramesCount() > 0) {
+        receivedNanos = heardNanos;
         served.receiving(piece.getFrames(piece.getFramesCount() - 1).getLast());
         replayer.replay(piece.getFramesList().stream().map(Frame::from).toList(), files);
       }

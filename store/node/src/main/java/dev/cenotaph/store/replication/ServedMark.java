@@ -17,6 +17,8 @@ public final class ServedMark {
   /** Two of the primary's heartbeats. */
   private static final Duration PRIMARY_QUIET = Duration.ofSeconds(1);
 
+  private static final Duration IDLE = Duration.ofSeconds(2);
+
   private static final long NEVER = -1;
 
   /**
@@ -65,11 +67,12 @@ public final class ServedMark {
   /**
    * Opens the data if it may serve without its primary, or moves the mark if it does serve. While
    * the primary is away the replica may hold the last copy of what it has applied, so that is made
-   * durable. One thread calls at a time.
+   * durable. So it is once the writes pause, when that costs little. One thread calls at a time.
    */
   public void maintain(OpenData data, Follower follower) {
     boolean away = follower.trouble() != null || follower.silence().compareTo(PRIMARY_QUIET) >= 0;
-    if ((away && isAheadOf(data.checkpointOffset())) || (data.opened() && !covers(data))) {
+    boolean due = away || follower.idleness().compareTo(IDLE) >= 0;
+    if ((due && isAheadOf(data.checkpointOffset())) || (data.opened() && !covers(data))) {
       data.checkpoint();
     }
     if (data.opened()) {

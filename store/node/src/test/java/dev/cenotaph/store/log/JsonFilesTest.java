@@ -38,6 +38,15 @@ class JsonFilesTest {
   }
 
   @Test
+  void anOlderFileIsReadThoughItCannotBeWrittenAgain() throws IOException {
+    Files.write(dir.resolve(History.FILE), Json.MAPPER.writeValueAsBytes(HISTORY));
+    Files.createDirectories(dir.resolve(History.FILE + ".new/in-the-way"));
+
+    assertThat(JsonFiles.upgrade(new FolderDisk(dir), History.FILE, History.class))
+        .contains(HISTORY);
+  }
+
+  @Test
   void aLaterReleasesFileIsRefusedAndNotTakenForDamage() {
     Disk folder = new FolderDisk(dir);
     JsonFiles.write(folder, Lineage.FILE, Map.of("format", 99, "spans", List.of()));
