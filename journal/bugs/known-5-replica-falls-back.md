@@ -18,12 +18,13 @@ A replica has no log, and took a checkpoint only every 30 s. `reached.json` reco
 The replica takes a checkpoint as soon as its stream breaks, or has been silent for 1 s. Before it applies a record beyond its checkpoint, it notes
 that in `reached.json`. After a crash with that note, it serves only once it has caught up, or has been told that it never can.
 
-A replica that crashes within about a second of its primary still falls back. That loses writes only if the primary's only disk is lost at the same
-time.
+A tester of the operator's tools then showed that a replica which crashed before its primary fell back too, however long it had been idle (ops2-3).
+It now also takes a checkpoint once no write has come for 2 s. One that crashes under a steady stream of writes still falls back. That loses writes only
+if the primary's only disk is lost before the replica has caught up again.
 
 ## Test
 
-`ReplicaTest.whatItHasReceivedIsDurableOnceItsPrimaryIsAway` and `afterACrashItServesNothingOlderThanItHasServed`, with the mutants
+`ReplicaTest.whatItHasReceivedIsDurableOnceItsPrimaryIsAway`, `whatItHasReceivedIsDurableOnceTheWritesPause` and `afterACrashItServesNothingOlderThanItHasServed`, with the mutants
 `replica-waits-for-its-checkpoint` and `replica-serves-the-past`.
 
 ## Cost
