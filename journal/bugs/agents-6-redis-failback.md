@@ -16,7 +16,7 @@ The lease was tied to the run id, which no load of data changes, so it came back
 ## Fix
 
 Each change of the fences also writes their serial number to `cenotaph:fences:seal` with `SETRANGE`, which leaves a string in the raw encoding.
-Any load gives so short a string another encoding. Every script checks the encoding and the number, so the cache closes in the first call
+Any load gives it another encoding, since it is [an integer](conn2-1-seal-on-newer-redis.md). Every script checks the encoding and the number, so the cache closes in the first call
 after a full sync, a reload or a `RESTORE`, with no agent involved. That also ends the 100 ms window of known-12.
 
 ## Test
@@ -25,8 +25,7 @@ after a full sync, a reload or a `RESTORE`, with no agent involved. That also en
 
 ## Cost
 
-Two more commands inside each script; not measured. Apps' users need `GET`, `OBJECT ENCODING` and `SETRANGE`. A server that encoded strings
-otherwise would stay closed. The library of earlier releases still works, without the check.
+Two more commands inside each script; not measured. Apps' users need `GET`, `OBJECT ENCODING` and `SETRANGE`. The library of earlier releases still works, without the check.
 
 ## What failed
 

@@ -14,6 +14,19 @@ local function was_replica()
   return not string.find(redis.call('INFO', 'replication'), 'second_repl_offset:-1', 1, true)
 end
 
+-- Encodings are no promise of the server's, so they are tried, if this user may run RESTORE. That
+-- breaks the queue's seal, which only gives later refusals a new boot id.
+local function check_seals()
+  seal(REFUSALS_SEAL, 0)
+  local holds = sealed(REFUSALS_SEAL, 0)
+  local dump = redis.pcall('DUMP', REFUSALS_SEAL)
+  local loaded = type(dump) == 'string'
+    and redis.pcall('RESTORE', REFUSALS_SEAL, 0, dump, 'REPLACE').ok
+  if not holds or loaded and sealed(REFUSALS_SEAL, 0) then
+    fail('this server does not show when its data is put back; use a version that docs/redis.md lists')
+  end
+end
+
 function steps.inspect()
   local node, cluster, pattern = unpack(args)
   local version, stored_pattern, stored_node, stored_cluster =
@@ -32,6 +45,7 @@ end
 -- apps and exports go on. Anyone else may have come upon data that was put back.
 function steps.claim()
   steps.inspect()
+  check_seals()
   local node, cluster, pattern, watched_lineage, watched_serial = unpack(args)
   local earlier_owner, run, lineage, serial =
     unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'lineage', 'serial'))

@@ -23,15 +23,20 @@ end
 
 -- Data can go back while the server runs: by a full sync from a replica that was behind, by DEBUG
 -- RELOAD, or by RESTORE. Nothing in the data can show that, but the way it is held can. SETRANGE
--- leaves a string in the raw encoding, and every load stores so short a string in another.
+-- leaves a string in the raw encoding, and every load stores a 64-bit integer as one. A short text
+-- would not do: whether that is loaded raw depends on the version and on the key's name.
+local function seal_of(count)
+  return string.format('1%017.0f', count)
+end
+
 local function seal(key, count)
-  redis.call('SETRANGE', key, 0, string.format('%020.0f', count))
+  redis.call('SETRANGE', key, 0, seal_of(count))
 end
 
 -- Whether the count was sealed here, and nothing has been loaded since.
 local function sealed(key, count)
-  return redis.call('OBJECT', 'ENCODING', key) == 'raw'
-    and tonumber(redis.call('GET', key)) == tonumber(count)
+  return count and redis.call('OBJECT', 'ENCODING', key) == 'raw'
+    and redis.call('GET', key) == seal_of(count)
 end
 
 local function fence(subject)

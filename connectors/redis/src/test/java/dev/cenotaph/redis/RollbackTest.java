@@ -46,6 +46,19 @@ class RollbackTest extends CacheFixture {
     assertReadsFail();
   }
 
+  /** Whether a server loads a short text raw, and so as if still sealed, depends on its version. */
+  @Test
+  void aLoadedSealIsAnInteger() throws Exception {
+    fence("ann", 2);
+    assertRefused(1, Reason.ERASED, 2);
+    server.raw(Jedis::save);
+    server.reload();
+
+    assertThat(List.of(Script.FENCES, Script.REFUSALS))
+        .map(key -> server.<String>raw(redis -> redis.objectEncoding(key + ":seal")))
+        .containsOnly("int");
+  }
+
   @Test
   void restoredFencesAreClosed() throws Exception {
     byte[] old = server.raw(redis -> redis.dump(Script.FENCES));
@@ -74,6 +87,8 @@ class RollbackTest extends CacheFixture {
   void aReplicaThatJoinsAndASnapshotThatIsTakenCloseNothing(@TempDir Path folder) throws Exception {
     try (TestRedis replica = new TestRedis(folder, false)) {
       replica.follow(server);
+      // The server refuses to save until it has seen the end of the child that fed the replica.
+      await().until(() -> server.raw(Jedis::info).contains("rdb_bgsave_in_progress:0"));
       server.raw(Jedis::save);
 
       store.check();
