@@ -112,7 +112,7 @@ paths:
       summary: "Held requests, then erasures, newest first"
       security: [{token: [operator]}, {token: [auditor]}]
       parameters:
-        - {name: state, in: query, schema: {type: string, enum: [partial, complete, held, cancelled]}}
+        - {name: state, in: query, description: "With no state and no subject, cancelled requests are left out", schema: {type: string, enum: [partial, complete, held, cancelled, any]}}
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: ticket, in: query, schema: {type: string}}
         - {name: ids, in: query, description: "Erasure ids and ranges, such as 3,10-20", schema: {type: string}}
@@ -1303,7 +1303,7 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1318,6 +1318,7 @@ components:
         ticket: {type: [string, "null"]}
         due_at: {type: [string, "null"], format: date-time}
         at_risk: {type: boolean}
+        late: {type: boolean, description: "The last store confirmed after the due date. Kept rows do not count."}
         request_id: {type: [string, "null"]}
         holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
         cancelled_by: {type: [string, "null"]}
@@ -1361,7 +1362,7 @@ components:
         stored_as: {type: array, items: {type: string}, description: "Other spellings of the id that have rows here, and hold the erasure up"}
     ErasureSummary:
       type: object
-      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, late, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -1374,6 +1375,7 @@ components:
         ticket: {type: [string, "null"]}
         due_at: {type: [string, "null"], format: date-time}
         at_risk: {type: boolean}
+        late: {type: boolean, description: "The last store confirmed after the due date. Kept rows do not count."}
         hold_reasons: {type: array, items: {type: string}}
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}

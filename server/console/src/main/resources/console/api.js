@@ -1,8 +1,8 @@
 const TOKEN_KEY = "cenotaph.token";
 const TIMEOUT_MS = 60_000;
-const REPEAT_MS = 600_000;
-/** Calls that have a body and change nothing. */
-const READS = /^\/v1\/(csv|previews)\b/;
+const MOST_UNANSWERED = 100;
+/** Refusals that are the outcome of a call, and not just of one sending. */
+const JUDGED = [409, 423];
 
 /** The token lasts as long as the tab, and is only ever sent as a header. */
 export const session = {
@@ -20,37 +20,25 @@ export class ApiError extends Error {
   }
 }
 
-/** The last change, if its outcome is unknown. Asking for it again is the same call. */
-let unanswered = null;
+/** A change may or may not have taken effect. */
+export class UnknownOutcome extends Error {}
 
-function callOf(path, text) {
-  const again =
-    unanswered?.path === path && unanswered.text === text && Date.now() < unanswered.until;
-  if (again) return unanswered;
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  return { path, text, key, until: Date.now() + REPEAT_MS };
+function noAnswer() {
+  throw new ApiError(0, {
+    detail: "This authority node did not answer. The others serve the same console.",
+  });
 }
 
-export async function request(method, path, body) {
-  const text = body === undefined || body instanceof Blob ? body : JSON.stringify(body);
-  const call = method === "POST" && !READS.test(path) ? callOf(path, text) : null;
-  if (call) unanswered = call;
+/** Resolves to the whole body of a successful answer. */
+export async function request(method, path, body, headers) {
   const response = await fetch(path, {
     method,
-    headers: {
-      Authorization: `Bearer ${session.token()}`,
-      ...(call && { "Idempotency-Key": call.key }),
-    },
-    body: text,
+    headers: { Authorization: `Bearer ${session.token()}`, ...headers },
+    body: body === undefined || body instanceof Blob ? body : JSON.stringify(body),
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
-  }).catch(() => {
-    throw new ApiError(0, {
-      detail: "This authority node did not answer. The others serve the same console.",
-    });
-  });
-  if (unanswered === call && response.status < 500) unanswered = null;
-  if (response.ok) return response;
+  }).catch(noAnswer);
+  if (response.ok) return response.blob().catch(noAnswer);
   if (response.status === 401) dispatchEvent(new Event("token-refused"));
   throw new ApiError(
     response.status,
@@ -58,8 +46,53 @@ export async function request(method, path, body) {
   );
 }
 
-export const get = async (path, query) => (await request("GET", path + queryString(query))).json();
-export const post = async (path, body) => (await request("POST", path, body)).json();
+const json = async (answer) => JSON.parse(await (await answer).text());
+
+export const get = (path, query) => json(request("GET", path + queryString(query)));
+
+/** For a call that has a body and changes nothing. */
+export const ask = (path, body) => json(request("POST", path, body));
+
+/**
+ * One decision of the operator's. The function that is returned sends it, and it takes effect at
+ * most once however often that is called. Only after a refusal does it make a new call.
+ */
+export function call(path, body) {
+  let key = null;
+  let mayHaveLanded = false;
+  return async () => {
+    key ??= crypto.getRandomValues(new Uint32Array(4)).join("-");
+    try {
+      return await json(request("POST", path, body, { "Idempotency-Key": key }));
+    } catch (error) {
+      if (JUDGED.includes(error.status)) [key, mayHaveLanded] = [null, false];
+      else mayHaveLanded ||= !(error.status >= 400 && error.status < 500);
+      throw mayHaveLanded ? new UnknownOutcome(error.message) : error;
+    }
+  };
+}
+
+/** The calls of `change` whose outcome is not known, oldest first. */
+const unanswered = new Map();
+
+/** A change that must not be made twice. Asking for it again is the same call until it is answered. */
+export async function change(path, body) {
+  const name = JSON.stringify([session.token(), path, body]);
+  const send = unanswered.get(name) ?? call(path, body);
+  unanswered.set(name, send);
+  if (unanswered.size > MOST_UNANSWERED) unanswered.delete(unanswered.keys().next().value);
+  try {
+    const answer = await send();
+    unanswered.delete(name);
+    return answer;
+  } catch (error) {
+    if (!(error instanceof UnknownOutcome)) unanswered.delete(name);
+    throw error;
+  }
+}
+
+/** A change that only sets something, where each press is a new decision. */
+export const order = (path, body) => call(path, body)();
 
 /** Leaves out empty values, and is empty itself if all are. */
 export function queryString(query = {}) {
@@ -67,16 +100,21 @@ export function queryString(query = {}) {
   return text && `?${text}`;
 }
 
-/** Reads on past short and empty pages, until it has `limit` items or the list ends. */
-export async function page(path, query, limit, signal) {
-  const items = [];
-  let next = query.cursor;
-  do {
-    const part = await get(path, { ...query, cursor: next, limit: limit - items.length });
-    items.push(...part.items);
-    next = part.next;
-  } while (next && items.length < limit && !signal.aborted);
-  return { items, next };
+/**
+ * Gives a function that reads a list from a cursor. It reads on past short and empty pages, until it
+ * has `limit` items or the list ends.
+ */
+export function listing(path, query) {
+  return async (cursor, limit, signal) => {
+    const items = [];
+    let next = cursor;
+    do {
+      const part = await get(path, { ...query, cursor: next, limit: limit - items.length });
+      items.push(...part.items);
+      next = part.next;
+    } while (next && items.length < limit && !signal.aborted);
+    return { items, next };
+  };
 }
 
 export function* chunks(items, size) {

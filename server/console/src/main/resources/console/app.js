@@ -81,6 +81,7 @@ function showConsole(me) {
   function signOut(problem) {
     signedIn.abort();
     visit.abort();
+    document.getElementById("toasts").replaceChildren();
     showSignIn(problem);
   }
 

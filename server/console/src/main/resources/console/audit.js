@@ -1,4 +1,4 @@
-import { queryString } from "./api.js";
+import { listing, queryString } from "./api.js";
 import { h } from "./dom.js";
 import { download } from "./download.js";
 import { moment, words } from "./format.js";
@@ -61,8 +61,13 @@ export function auditPage({ query, signal }) {
     ),
   );
   const list = remoteList({
-    path: "/v1/audit",
-    query: { subject, store, type, since: since && `${since}:00Z`, until: until && `${until}:00Z` },
+    source: listing("/v1/audit", {
+      subject,
+      store,
+      type,
+      since: since && `${since}:00Z`,
+      until: until && `${until}:00Z`,
+    }),
     signal,
     draw: (items) => table(COLUMNS, items, "No event matches."),
   });

@@ -1,8 +1,9 @@
-import { chunks, post, queryString } from "./api.js";
+import { call, chunks, session, UnknownOutcome } from "./api.js";
 import { h, update } from "./dom.js";
 import { downloadCsv } from "./download.js";
+import { keepFileList } from "./file-list.js";
 import { number } from "./format.js";
-import { button, toast } from "./forms.js";
+import { button, lastingToast } from "./forms.js";
 import { localList } from "./lists.js";
 import {
   badge,
@@ -41,36 +42,52 @@ const COLUMNS = [
 /** Sends a file's subjects in parts. It goes on if its page is left, and can resume after a failure. */
 export function eraseBatch(entries, terms, area) {
   const subjects = entries.filter((entry) => !entry.repeat_of).map((entry) => entry.subject);
+  // Each part is one call for good, so resuming never erases a subject who was reopened meanwhile.
+  const parts = [...chunks(subjects, SUBJECTS_PER_CALL)].map((part) =>
+    call("/v1/erasures/batch", { subjects: part, ...terms }),
+  );
+  const token = session.token();
   const answers = new Map();
   const warnOfLeaving = (event) => event.preventDefault();
 
   async function send() {
     const meter = stack();
+    const sent = () => `${number(answers.size)} of ${number(subjects.length)}`;
     let failure;
     area.replaceChildren(card("Sending", meter));
     addEventListener("beforeunload", warnOfLeaving);
     try {
-      for (const part of chunks(subjects.slice(answers.size), SUBJECTS_PER_CALL)) {
-        update(
-          meter,
-          progress("Subjects sent", answers.size, subjects.length),
-          muted(`${number(answers.size)} of ${number(subjects.length)}`),
-        );
-        const { items } = await post("/v1/erasures/batch", { subjects: part, ...terms });
+      for (; parts.length > 0; parts.shift()) {
+        if (session.token() !== token) throw new Error("You signed out.");
+        update(meter, progress("Subjects sent", answers.size, subjects.length), muted(sent()));
+        const { items } = await parts[0]();
         items.forEach((item) => answers.set(item.subject, item));
       }
     } catch (error) {
-      failure = `Stopped after ${number(answers.size)} of ${number(subjects.length)} subjects: ${error.message} Sending the file again is safe.`;
+      const doubt = error instanceof UnknownOutcome ? ", and more may have been erased" : "";
+      failure = `Stopped after ${sent()} subjects${doubt}. ${error.message}`;
     }
     removeEventListener("beforeunload", warnOfLeaving);
-    if (!area.isConnected) toast(failure ? "bad" : "plain", failure ?? "The whole file was sent.");
-    const outcome = failure ? notice("bad", failure, " ", button("Resume", send)) : followUp(terms);
+    if (!area.isConnected) {
+      if (failure) lastingToast("bad", `${failure} Check the file again to send the rest.`);
+      else lastingToast("plain", `The whole file was sent. ${tally(answers)}`);
+      return;
+    }
+    const outcome = failure
+      ? notice("bad", failure, " ", button("Resume", send))
+      : followUp(answers);
     area.replaceChildren(
       card("Results", outcome, report(entries.map((entry) => resultOf(entry, answers)))),
     );
     area.querySelector("h2").focus();
   }
   send();
+}
+
+function tally(answers) {
+  return [...Map.groupBy(answers.values(), (answer) => answer.result)]
+    .map(([result, group]) => `${RESULTS[result][1]}: ${number(group.length)}.`)
+    .join(" ");
 }
 
 function resultOf({ line, subject, repeat_of }, answers) {
@@ -83,8 +100,9 @@ function resultOf({ line, subject, repeat_of }, answers) {
   };
 }
 
-function followUp({ ticket }) {
-  const link = h("a", { href: `#/erasures${queryString({ ticket })}` }, "Follow them in the list");
+function followUp(answers) {
+  const ids = [...answers.values()].map((answer) => answer.id).filter(Boolean);
+  const link = h("a", { href: `#/erasures?file=${keepFileList(ids)}` }, "Follow them in the list");
   return notice(
     "plain",
     "Every line was sent. An acknowledged erasure is partial until each store confirms. ",

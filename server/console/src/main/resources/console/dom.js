@@ -29,8 +29,7 @@ export function update(element, ...children) {
   }
 }
 
-const identity = (control) =>
-  control.dataset.key ?? control.ariaLabel ?? control.href ?? control.textContent;
+const identity = (control) => control.ariaLabel ?? control.href ?? control.textContent;
 
 function patchChildren(element, wanted) {
   const old = [...element.childNodes];

@@ -12,7 +12,7 @@ function save(name, blob) {
 
 /** A plain link would not carry the token. */
 export async function download(name, path) {
-  save(name, await (await request("GET", path)).blob());
+  save(name, await request("GET", path));
 }
 
 /** The server writes the CSV, so that one piece of code keeps cells from running as formulas. */

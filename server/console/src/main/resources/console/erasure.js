@@ -1,4 +1,4 @@
-import { get, post } from "./api.js";
+import { change, get, order } from "./api.js";
 import { h, update } from "./dom.js";
 import { download } from "./download.js";
 import { due, waitsOnlyForKeptRows } from "./erasures.js";
@@ -217,14 +217,14 @@ function certificate({ id, pending_stores }) {
 
 function actions({ id, subject, state, pending_stores }, refresh) {
   async function retry() {
-    const { stores } = await post(`/v1/erasures/${id}/retry`);
+    const { stores } = await order(`/v1/erasures/${id}/retry`);
     toast("plain", `Asked ${some(stores)} to retry now.`);
   }
   async function cancel() {
     const text = `${subject} will not be erased when its holds end.`;
     if (!(await confirmation({ title: `Withdraw request ${id}?`, text, verb: "Withdraw request" })))
       return;
-    await post(`/v1/erasures/${id}/cancel`);
+    await change(`/v1/erasures/${id}/cancel`);
     await refresh();
   }
   return [

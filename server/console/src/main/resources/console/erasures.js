@@ -1,6 +1,7 @@
-import { page } from "./api.js";
+import { listing } from "./api.js";
 import { h, update } from "./dom.js";
 import { downloadCsv } from "./download.js";
+import { fileListing } from "./file-list.js";
 import { count, number, relative, some } from "./format.js";
 import { button, input, select } from "./forms.js";
 import { remoteList, searchForm } from "./lists.js";
@@ -11,6 +12,7 @@ import {
   column,
   erasureLink,
   heading,
+  muted,
   notice,
   row,
   stack,
@@ -61,8 +63,10 @@ const COLUMNS = [
   column("Due", due),
 ];
 
-/** The due date of a request that is still open. */
+/** The due date of a request that is still open, or that missed it. */
 export function due(erasure) {
+  if (erasure.late && !erasure.at_risk)
+    return [relative(erasure.due_at), " ", badge("bad", "Finished late")];
   if (erasure.state !== "partial" && erasure.state !== "held") return null;
   if (waitsOnlyForKeptRows(erasure)) return null;
   const overdue = Date.parse(erasure.due_at) < Date.now();
@@ -74,25 +78,26 @@ export function due(erasure) {
 }
 
 export function erasuresPage({ query, signal, operator, pulse }) {
-  const filter = filterOf(query);
+  const source = query.file ? fileListing(query.file) : listing("/v1/erasures", filterOf(query));
   const summary = stack();
   pulse.watch(signal, ({ counts, alerts }) => update(summary, alertNotice(alerts), tiles(counts)));
   const list = remoteList({
-    path: "/v1/erasures",
-    query: filter,
+    source,
     signal,
     pauseMs: 2000,
     draw: (items) => table(COLUMNS, items, "No erasure matches."),
   });
-  const search = searchForm(
-    "erasures",
-    input("Subject (exact)", "subject", { value: query.subject }),
-    input("Ticket (exact)", "ticket", { value: query.ticket }),
-    select("State", "state", STATES, query.state),
-    select("Age", "age", AGES, query.age),
-  );
+  const search = query.file
+    ? muted("Only the subjects of your file. ", h("a", { href: "#/erasures" }, "See all"))
+    : searchForm(
+        "erasures",
+        input("Subject (exact)", "subject", { value: query.subject }),
+        input("Ticket (exact)", "ticket", { value: query.ticket }),
+        select("State", "state", STATES, query.state),
+        select("Age", "age", AGES, query.age),
+      );
   const controls = row(
-    button("Export CSV", () => exportList(filter, signal)),
+    button("Export CSV", () => exportList(source, signal)),
     operator && h("a", { class: "button primary", href: "#/intake" }, "New erasure"),
   );
   return stack(heading("Erasures", controls), summary, card(null, search, list.element));
@@ -103,7 +108,7 @@ function filterOf({ subject, ticket, state, age }) {
   return {
     subject,
     ticket,
-    ...(state === "at_risk" ? { at_risk: "true" } : { state }),
+    ...(state === "at_risk" ? { at_risk: "true" } : { state: state || "any" }),
     [`${side}_than_s`]: seconds,
   };
 }
@@ -139,11 +144,11 @@ function tiles(counts) {
   );
 }
 
-async function exportList(filter, signal) {
+async function exportList(source, signal) {
   const rows = [];
   let cursor = null;
   do {
-    const { items, next } = await page("/v1/erasures", { ...filter, cursor }, EXPORT_PAGE, signal);
+    const { items, next } = await source(cursor, EXPORT_PAGE, signal);
     if (signal.aborted) throw new Error("The export stopped, because its page was left.");
     rows.push(
       ...items.map((e) => [

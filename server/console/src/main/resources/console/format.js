@@ -1,12 +1,12 @@
 import { h } from "./dom.js";
 
+const DAY_MS = 86_400_000;
 const UNITS = [
-  ["day", 86400],
   ["hour", 3600],
   ["minute", 60],
   ["second", 1],
 ];
-const RELATIVE = new Intl.RelativeTimeFormat("en", { style: "short" });
+const RELATIVE = new Intl.RelativeTimeFormat("en", { style: "short", numeric: "auto" });
 
 export const number = (n) => n.toLocaleString("en");
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
@@ -20,14 +20,18 @@ export function moment(iso) {
 }
 
 export function relative(iso) {
-  if (!iso) return null;
-  const seconds = (Date.parse(iso) - Date.now()) / 1000;
+  return iso
+    ? h("time", { datetime: iso, title: iso }, distance(Date.parse(iso), Date.now()))
+    : null;
+}
+
+/** Days are those of the calendar in UTC, and nothing is rounded up, so no deadline looks later. */
+function distance(thenMs, nowMs) {
+  if (Math.abs(thenMs - nowMs) >= DAY_MS)
+    return RELATIVE.format(Math.floor(thenMs / DAY_MS) - Math.floor(nowMs / DAY_MS), "day");
+  const seconds = (thenMs - nowMs) / 1000;
   const [unit, size] = UNITS.find(([, size]) => Math.abs(seconds) >= size) ?? [];
-  return h(
-    "time",
-    { datetime: iso, title: iso },
-    unit ? RELATIVE.format(Math.round(seconds / size), unit) : "now",
-  );
+  return unit ? RELATIVE.format(Math.trunc(seconds / size), unit) : "now";
 }
 
 /** The end, in UTC, of the day that a date field holds. */

@@ -1,12 +1,29 @@
+import { UnknownOutcome } from "./api.js";
 import { h } from "./dom.js";
 import { notice } from "./widgets.js";
 
 const TOAST_MS = 8000;
+const MOST_TOASTS = 5;
+
+function pop(tone, ...content) {
+  const toasts = document.getElementById("toasts");
+  if (toasts.childElementCount >= MOST_TOASTS) toasts.firstElementChild.remove();
+  return toasts.appendChild(notice(tone, content));
+}
 
 export function toast(tone, text) {
-  const message = notice(tone, text);
-  document.getElementById("toasts").append(message);
+  const message = pop(tone, text);
   setTimeout(() => message.remove(), TOAST_MS);
+}
+
+/** For what the operator must not miss by looking away. */
+export function lastingToast(tone, text) {
+  const message = pop(
+    tone,
+    text,
+    " ",
+    button("Dismiss", () => message.remove()),
+  );
 }
 
 /** Runs one press at a time, and reports its failure. Disabling the control would drop the focus. */
@@ -16,7 +33,12 @@ async function act(control, work) {
   try {
     await work();
   } catch (error) {
-    toast("bad", error.message);
+    if (error instanceof UnknownOutcome)
+      lastingToast(
+        "warn",
+        `It is not known whether this took effect, so look or ask again. ${error.message}`,
+      );
+    else toast("bad", error.message);
   } finally {
     control.ariaBusy = null;
   }
@@ -25,7 +47,11 @@ async function act(control, work) {
 export function button(text, work, attributes) {
   return h(
     "button",
-    { type: "button", onclick: (event) => act(event.currentTarget, work), ...attributes },
+    {
+      type: "button",
+      onclick: (event) => act(event.currentTarget, () => work(event)),
+      ...attributes,
+    },
     text,
   );
 }

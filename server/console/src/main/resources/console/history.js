@@ -69,10 +69,7 @@ export function refusedWrites(erasure, trail) {
   const refusals = trail.items.filter(
     (event) => isRefusal(event) && event.expected_generation === erasure.generation,
   );
-  const all = auditLink("See all in the audit trail", {
-    subject: erasure.subject,
-    type: "write_refused",
-  });
+  const all = auditLink("See all in the audit trail", { subject: erasure.subject });
   return card(
     "Refused writes",
     table(

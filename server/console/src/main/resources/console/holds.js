@@ -1,4 +1,4 @@
-import { get, post } from "./api.js";
+import { change, get, listing, order } from "./api.js";
 import { h, update } from "./dom.js";
 import { endOfDay, moment, number, relative, words } from "./format.js";
 import { button, confirmation, form, input, select, submit, toast } from "./forms.js";
@@ -8,8 +8,7 @@ import { badge, card, code, column, heading, muted, notice, row, stack, table } 
 
 export function holdsPage({ query, signal, operator }) {
   const { element, refresh } = remoteList({
-    path: "/v1/holds",
-    query: { subject: query.subject, state: query.state },
+    source: listing("/v1/holds", { subject: query.subject, state: query.state }),
     signal,
     pauseMs: 3000,
     draw: (holds) => holdsTable(holds, operator, refresh),
@@ -18,11 +17,15 @@ export function holdsPage({ query, signal, operator }) {
   const doubt = h("div", { role: "status" });
 
   async function place({ subject, reason, expires }, fields) {
-    const { warnings } = await post("/v1/holds", {
+    const { state, warnings } = await change("/v1/holds", {
       subject,
       reason,
       expires_at: endOfDay(expires),
     });
+    if (state !== "active")
+      throw new Error(
+        `The hold on ${subject} was placed, and has ended since. Place it again if it is still needed.`,
+      );
     fields.reset();
     toast("hold", `${subject} is under a legal hold.`);
     update(
@@ -111,7 +114,7 @@ async function confirmHolds(refresh) {
   const text = `Holds in force: ${number(holds)}. Held requests: ${number(held_requests)}. Erasures are accepted from now on. A subject whose hold is missing can be erased, and that cannot be undone.`;
   if (!(await confirmation({ title: "Is every hold in force?", text, verb: "Confirm holds" })))
     return;
-  await post("/v1/holds/confirm");
+  await order("/v1/holds/confirm");
   toast("plain", "Confirmed the holds. Erasures are accepted.");
   await refresh();
 }
@@ -143,7 +146,7 @@ async function lift({ id, subject }, refresh) {
     : `No request to erase ${subject} is waiting now. One that is made meanwhile starts when the last hold is lifted.`;
   if (!(await confirmation({ title: `Lift the hold on ${subject}?`, text, verb: "Lift hold" })))
     return;
-  const { started_erasure_id } = await post(`/v1/holds/${id}/lift`);
+  const { started_erasure_id } = await change(`/v1/holds/${id}/lift`);
   if (started_erasure_id) location.hash = `#/erasures/${started_erasure_id}`;
   else await refresh();
 }

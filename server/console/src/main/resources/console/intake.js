@@ -1,10 +1,19 @@
-import { post, queryString } from "./api.js";
+import { ask, change, get, queryString } from "./api.js";
 import { eraseBatch } from "./batch.js";
 import { h } from "./dom.js";
 import { count, endOfDay, number } from "./format.js";
-import { button, confirmation, form, input, select, submit, values } from "./forms.js";
+import {
+  button,
+  confirmation,
+  form,
+  input,
+  lastingToast,
+  select,
+  submit,
+  values,
+} from "./forms.js";
 import { localList } from "./lists.js";
-import { batchPreview, countRows, singlePreview, warningsInWords } from "./preview.js";
+import { batchPreview, countRows, isReopened, singlePreview, warningsInWords } from "./preview.js";
 import { card, column, heading, muted, notice, row, stack, table } from "./widgets.js";
 
 const FILE_MIB = 16;
@@ -40,7 +49,10 @@ export function intakePage({ signal }) {
   );
   const many = form(
     "row",
-    (fields) => reviewFile(fields, startOver()),
+    async (fields) => {
+      const review = startOver();
+      await reviewFile(fields, await contentOf(many.elements.file), review);
+    },
     input("One id a line, or CSV", "file", { type: "file", required: true }),
     input("Column", "column", { placeholder: "subject" }),
     select("Subjects reopened since an erasure", "reopened", [
@@ -64,34 +76,52 @@ function present(area, ...content) {
   area.querySelector("h2").focus();
 }
 
-/** Resolves to the ticket and due date if the operator confirms, and otherwise to null. */
-async function confirmed(terms, what, warnings, typed) {
+const inWords = (ticket, due) => `Ticket: ${ticket || "none"}. Due: ${due || "in 30 days"}.`;
+const firstTerms = ({ ticket, due_at }) =>
+  `It was requested before, and keeps its first terms. ${inWords(ticket, due_at.slice(0, 10))}`;
+
+/**
+ * Resolves to the ticket and due date if the operator confirms, and otherwise to null. `explain`
+ * takes those terms in words.
+ */
+async function confirmed(terms, what, explain, typed) {
   if (!terms.reportValidity()) return null;
   const { ticket, due } = values(terms);
-  const text = `${warnings} Ticket: ${ticket || "none"}. Due: ${due || "in 30 days"}. This cannot be undone.`;
   const yes = await confirmation({
     title: `Erase ${what} from every store?`,
-    text,
+    text: `${explain(inWords(ticket, due))} This cannot be undone.`,
     typed,
     verb: "Erase",
   });
   return yes && { ticket: ticket || undefined, due_at: endOfDay(due) };
 }
 
+/** The request or erasure that asking again would lead to, if any. */
+async function earlierRequest({ subject, generation }) {
+  const { items } = await get("/v1/erasures", { subject });
+  return items.find((item) => item.state === "held" || item.generation === generation);
+}
+
 async function reviewOne(subject, { area, terms }) {
-  const [preview] = (await post("/v1/previews", { subjects: [subject] })).items;
+  const [preview] = (await ask("/v1/previews", { subjects: [subject] })).items;
   async function erase() {
-    const given = await confirmed(terms, subject, warningsInWords([preview], 1));
+    const earlier = await earlierRequest(preview);
+    const explain = (asked) =>
+      `${warningsInWords([preview], 1)} ${earlier ? firstTerms(earlier) : asked}`;
+    const given = await confirmed(terms, subject, explain);
     if (!given) return;
-    const { id } = await post("/v1/erasures", {
+    const saved = await change("/v1/erasures", {
       subject,
       expected_generation: preview.generation,
       ...given,
     }).catch((error) => {
-      if (error.problem?.reason === "held") return error.problem;
+      if (error.problem?.reason === "held") return error.problem.request;
       throw error;
     });
-    location.hash = `#/erasures/${id}`;
+    const taken =
+      saved.ticket === (given.ticket ?? null) && (!given.due_at || saved.due_at === given.due_at);
+    if (!taken && !earlier) lastingToast("warn", `${subject}: ${firstTerms(saved)}`);
+    location.hash = `#/erasures/${saved.id}`;
   }
   present(
     area,
@@ -103,14 +133,25 @@ async function reviewOne(subject, { area, terms }) {
   );
 }
 
-async function reviewFile({ file, column, reopened }, { area, signal, terms }) {
+/** A browser refuses to read a file that has changed since it was chosen. */
+async function contentOf(field) {
+  const [file] = field.files;
   if (file.size > FILE_MIB << 20)
     throw new Error(
       `The console takes files of up to ${FILE_MIB} MiB. Split it, or use cenotaph erase --file.`,
     );
-  const { entries, notes, flaws, flaw_count } = await post(
+  try {
+    return new Blob([await file.arrayBuffer()]);
+  } catch {
+    field.value = "";
+    throw new Error(`${file.name} has changed, or can no longer be read. Choose it again.`);
+  }
+}
+
+async function reviewFile({ file, column, reopened }, content, { area, signal, terms }) {
+  const { entries, notes, flaws, flaw_count } = await ask(
     `/v1/csv/read${queryString({ column })}`,
-    file,
+    content,
   );
   const remarks = (list) => localList(list, (part) => table(REMARK_COLUMNS, part));
   if (entries.length === 0) {
@@ -129,14 +170,23 @@ async function reviewFile({ file, column, reopened }, { area, signal, terms }) {
   const firsts = entries.filter((entry) => !entry.repeat_of);
   const previews = await countRows(firsts, area, signal);
   if (signal.aborted) return;
+  const spares = !reopened;
+  const affected = previews.filter((preview) => !(spares && isReopened(preview)));
+  const spared = previews.length - affected.length;
+  const most = firsts.length - spared;
+  const what = `${spares && previews.length < firsts.length ? "up to " : ""}${count(most, "subject")}`;
+  const explain = (asked) =>
+    [
+      warningsInWords(affected, most),
+      spared > 0 && `Reopened, and left alone: ${number(spared)}.`,
+      asked,
+      "A subject that was requested before keeps its first ticket and due date.",
+    ]
+      .filter(Boolean)
+      .join(" ");
   async function erase() {
-    const given = await confirmed(
-      terms,
-      count(firsts.length, "subject"),
-      warningsInWords(previews, firsts.length),
-      String(firsts.length),
-    );
-    if (given) eraseBatch(entries, { ...given, skip_reopened: !reopened }, area);
+    const given = await confirmed(terms, what, explain, String(most));
+    if (given) eraseBatch(entries, { ...given, skip_reopened: spares }, area);
   }
   const repeats = entries.length - firsts.length;
   present(
@@ -148,7 +198,10 @@ async function reviewFile({ file, column, reopened }, { area, signal, terms }) {
       batchPreview(
         firsts,
         previews,
-        row(button(`Erase ${count(firsts.length, "subject")}…`, erase, { class: "danger" })),
+        spares,
+        most > 0
+          ? row(button(`Erase ${what}…`, erase, { class: "danger" }))
+          : notice("plain", "Every subject has been reopened, so there is nobody to erase."),
       ),
     ),
   );

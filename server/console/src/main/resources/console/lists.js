@@ -1,4 +1,4 @@
-import { page, queryString } from "./api.js";
+import { queryString } from "./api.js";
 import { h, update } from "./dom.js";
 import { number } from "./format.js";
 import { button, form, submit } from "./forms.js";
@@ -15,8 +15,11 @@ function pager(text, previous, next) {
   return (previous || next) && h("div", { class: "row spread" }, muted(text), controls);
 }
 
-/** A list of the API, a page at a time, so that its length costs the browser nothing. */
-export function remoteList({ path, query, signal, pauseMs, draw }) {
+/**
+ * A list of the API, a page at a time, so that its length costs the browser nothing. `source` is a
+ * function such as `listing` gives.
+ */
+export function remoteList({ source, signal, pauseMs, draw }) {
   const element = stack(h("p", { class: "empty" }, "Searching…"));
   let cursors = [null];
   const turnTo = (wanted) => () => {
@@ -26,7 +29,8 @@ export function remoteList({ path, query, signal, pauseMs, draw }) {
   const refresh = live({
     signal,
     pauseMs,
-    load: () => page(path, { ...query, cursor: cursors.at(-1) }, PAGE_ITEMS, signal),
+    load: () => source(cursors.at(-1), PAGE_ITEMS, signal),
+    failed: () => update(element, h("p", { class: "empty" }, "The search failed.")),
     show: ({ items, next }) =>
       update(
         element,

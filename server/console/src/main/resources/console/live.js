@@ -24,9 +24,10 @@ function report(source, failure) {
 
 /**
  * Loads and shows something now, and again after each pause, until the signal ends it. With no
- * pause it repeats only after a failure. Returns a function that does it at once.
+ * pause it repeats only after a failure. `failed` is told of each failure before the first
+ * showing. Returns a function that does it at once.
  */
-export function live({ signal, pauseMs, load, show }) {
+export function live({ signal, pauseMs, load, show, failed }) {
   let timer;
   let since;
   let latest = 0;
@@ -46,6 +47,7 @@ export function live({ signal, pauseMs, load, show }) {
     } catch (error) {
       if (!current()) return;
       report(refresh, { message: error.message, since });
+      if (!since) failed?.();
       waitMs = error.status === 400 ? 0 : (pauseMs ?? 2000);
     }
     if (waitMs) timer = setTimeout(refresh, waitMs);

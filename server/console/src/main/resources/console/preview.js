@@ -1,4 +1,4 @@
-import { chunks, post } from "./api.js";
+import { ask, chunks } from "./api.js";
 import { h, update } from "./dom.js";
 import { count, number, some } from "./format.js";
 import { button } from "./forms.js";
@@ -58,6 +58,7 @@ const WARNINGS = {
 const warningBadge = (name) => badge(WARNINGS[name].tone, WARNINGS[name].label);
 const withWarning = (previews, name) =>
   previews.filter((preview) => preview.warnings.includes(name)).length;
+export const isReopened = ({ erased, generation }) => !erased && generation > 1;
 const totalRows = (previews) => previews.reduce((sum, preview) => sum + preview.rows, 0);
 
 /** What a confirmation should repeat. `subjects` includes those that have no preview. */
@@ -75,7 +76,8 @@ export function warningsInWords(previews, subjects) {
   ].join(" ");
 }
 
-export function singlePreview({ stores, warnings, erased, rows }) {
+export function singlePreview(preview) {
+  const { stores, warnings, erased, rows } = preview;
   const columns = [
     column("Store", ([name]) => name),
     column("Rows", ([, store]) =>
@@ -95,6 +97,8 @@ export function singlePreview({ stores, warnings, erased, rows }) {
         "plain",
         "An erasure of this subject has been acknowledged already. Asking again leads to it.",
       ),
+    isReopened(preview) &&
+      notice("warn", "This subject was erased before, and has been reopened since."),
     table(columns, Object.entries(stores)),
     previewDetails(stores),
     muted(`${count(rows, "row")} in all, replicas included.`),
@@ -116,7 +120,7 @@ export async function countRows(entries, area, signal) {
       progress("Subjects counted", previews.length, entries.length),
       muted(`${number(previews.length)} of ${number(entries.length)}`),
     );
-    const { items } = await post("/v1/previews", {
+    const { items } = await ask("/v1/previews", {
       subjects: part.map((entry) => entry.subject),
     }).catch((error) => {
       area.replaceChildren(
@@ -125,16 +129,19 @@ export async function countRows(entries, area, signal) {
       throw error;
     });
     previews.push(
-      ...items.map(({ rows, warnings, erased, stores }) => ({
+      ...items.map(({ rows, warnings, erased, generation, stores }) => ({
         rows,
         warnings,
         erased,
+        generation,
         where: where(stores),
       })),
     );
   }
   return previews;
 }
+
+const isPlain = (preview) => preview.warnings.length === 0 && !isReopened(preview);
 
 function where(stores) {
   const holding = Object.entries(stores).filter(([, store]) => store.rows !== 0);
@@ -144,11 +151,14 @@ function where(stores) {
   );
 }
 
-/** Those with a warning come first, so that a long file cannot hide them. */
-export function batchPreview(entries, previews, controls) {
+/**
+ * Those with a warning come first, so that a long file cannot hide them. `spares` is whether
+ * reopened subjects are left alone.
+ */
+export function batchPreview(entries, previews, spares, controls) {
   const lines = previews
     .map((preview, i) => ({ ...entries[i], ...preview }))
-    .sort((a, b) => !a.warnings.length - !b.warnings.length);
+    .sort((a, b) => isPlain(a) - isPlain(b));
   const columns = [
     column("Line", (p) => p.line),
     column("Subject", (p) => code(p.subject)),
@@ -157,6 +167,7 @@ export function batchPreview(entries, previews, controls) {
     column("Check", (p) => [
       p.warnings.map(warningBadge),
       p.erased && badge("plain", "Requested before"),
+      isReopened(p) && badge("warn", spares ? "Reopened, left alone" : "Reopened, erased again"),
     ]),
   ];
   const tiles = Object.keys(WARNINGS)
@@ -172,7 +183,10 @@ export function batchPreview(entries, previews, controls) {
       tiles,
     ),
     unseen > 0 &&
-      notice("warn", `Not previewed, but erased with the rest: ${count(unseen, "subject")}.`),
+      notice(
+        "warn",
+        `Not previewed, but erased with the rest${spares ? " unless reopened" : ""}: ${count(unseen, "subject")}.`,
+      ),
     controls,
     localList(lines, (part) => table(columns, part)),
   ];

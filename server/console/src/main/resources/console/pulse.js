@@ -4,19 +4,28 @@ import { live } from "./live.js";
 const PAUSE_MS = 2000;
 const KEPT_MS = 10 * 60_000;
 
-/** Samples the cluster's counts, stores and alerts on every page, so that plots have a past. */
+/** Samples the cluster's counts, stores, alerts and nodes on every page, so that plots have a past. */
 export function startPulse(signal) {
   const samples = [];
   const events = new EventTarget();
   const refresh = live({
     signal,
     pauseMs: PAUSE_MS,
-    load: () => Promise.all([get("/v1/erasures/counts"), get("/v1/stores"), get("/v1/alerts")]),
-    show([counts, stores, alerts]) {
+    load: () =>
+      Promise.all(
+        ["erasures/counts", "stores", "alerts", "nodes"].map((name) => get(`/v1/${name}`)),
+      ),
+    show([counts, stores, alerts, nodes]) {
       const atMs = Date.now();
       // A refresh out of turn replaces its sample, since a rate over a short gap would be a spike.
       if (samples.at(-1)?.atMs > atMs - PAUSE_MS / 2) samples.pop();
-      samples.push({ atMs, counts, stores: stores.items, alerts: alerts.items });
+      samples.push({
+        atMs,
+        counts,
+        stores: stores.items,
+        alerts: alerts.items,
+        nodes: nodes.items,
+      });
       while (samples[0].atMs < atMs - KEPT_MS) samples.shift();
       events.dispatchEvent(new Event("sample"));
     },

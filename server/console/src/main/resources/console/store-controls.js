@@ -1,10 +1,10 @@
-import { post } from "./api.js";
+import { order } from "./api.js";
 import { button, confirmation, input, toast } from "./forms.js";
 import { row } from "./widgets.js";
 
-export function storeControls({ name, paused, rows_per_s }, refresh) {
+export function storeControls({ name, rows_per_s }, refresh) {
   async function send(verb, body, done) {
-    await post(`/v1/stores/${name}/${verb}`, body);
+    await order(`/v1/stores/${name}/${verb}`, body);
     toast("plain", done);
     await refresh();
   }
@@ -43,10 +43,13 @@ export function storeControls({ name, paused, rows_per_s }, refresh) {
     if (answer) await send("retire", { reason: answer.reason }, `Retired ${name}.`);
   }
 
-  const control = (text, work, key = text) =>
-    button(text, work, { "aria-label": `${text} ${name}`, "data-key": `${key} ${name}` });
+  // No button changes its meaning, and the second click of a double click does nothing, since the
+  // first may have moved another button under the pointer.
+  const control = (text, work) =>
+    button(text, (event) => event.detail < 2 && work(), { "aria-label": `${text} ${name}` });
   return row(
-    paused ? control("Resume", resume, "Pause") : control("Pause", pause),
+    control("Pause", pause),
+    control("Resume", resume),
     control("Retry", retry),
     control("Limit", limit),
     control("Retire", retire),

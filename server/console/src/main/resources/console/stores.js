@@ -1,6 +1,6 @@
 import { h, update } from "./dom.js";
 import { faultsCard } from "./inspection.js";
-import { count, moment, number, relative } from "./format.js";
+import { count, moment, number, relative, words } from "./format.js";
 import { peakOf, plot } from "./plot.js";
 import { storeControls } from "./store-controls.js";
 import {
@@ -29,7 +29,7 @@ const ALERT_COLUMNS = [
 
 export function storesPage({ signal, operator, pulse }) {
   const [alarms, plots, list] = [stack(), h("div", { class: "columns" }), stack()];
-  pulse.watch(signal, ({ stores, alerts }, samples) => {
+  pulse.watch(signal, ({ stores, alerts, nodes }, samples) => {
     const failing = alerts.filter((alert) => !alert.fault);
     const disks = stores.flatMap((store) => store.written_off_disks);
     const partial = samples.map((s) => [s.atMs, s.counts.partial]);
@@ -49,7 +49,7 @@ export function storesPage({ signal, operator, pulse }) {
     );
     const columns = [
       column("Store", (s) => [h("strong", null, s.name), muted(s.kind, layout(s))]),
-      column("Health", health),
+      column("Health", (s) => health(s, nodes)),
       numeric("Backlog", (s) => s.backlog),
       column("Trend", (s) => plot(`Backlog of ${s.name}`, backlogs(samples, s.name))),
       column("Last receipt", lastReceipt),
@@ -86,18 +86,25 @@ function layout({ nodes }) {
   return [shards > 1 && ` × ${shards}`, copies > 1 && `, ${copies} copies`];
 }
 
-function health(store) {
+function health(store, nodes) {
   if (store.state === "retired") return badge("plain", "Retired");
   const named = (test) => [...new Set(store.nodes.filter(test).map((node) => node.name))];
   const quarantined = named((node) => node.quarantined_since && !node.written_off);
+  const idle = nodes.filter(
+    ({ name, state, ...node }) =>
+      node.store === store.name &&
+      !["serving", "written_off"].includes(state) &&
+      !(state === "quarantined" && quarantined.includes(name)),
+  );
   return [
+    idle.map(({ name, state }) => badge("bad", `${words(state)}: ${name}`)),
     quarantined.map((name) => badge("bad", `Quarantined: ${name}`)),
     named((node) => node.written_off).map((name) => badge("bad", `Written off: ${name}`)),
     store.state === "faulty"
       ? badge("bad", "Faulty")
       : store.backlog > 0
         ? badge("warn", "◐ Behind")
-        : quarantined.length === 0 && badge("good", "✓ No backlog"),
+        : idle.length + quarantined.length === 0 && badge("good", "✓ No backlog"),
     store.patrol.open_lapses > 0 && badge("bad", count(store.patrol.open_lapses, "lapse")),
     store.paused && badge("hold", "Paused"),
     store.rows_per_s && badge("plain", `${number(store.rows_per_s)} rows/s`),

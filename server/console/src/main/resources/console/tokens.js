@@ -1,4 +1,4 @@
-import { get, post } from "./api.js";
+import { change, get, UnknownOutcome } from "./api.js";
 import { h, update } from "./dom.js";
 import { relative, words } from "./format.js";
 import { button, confirmation, form, input, select, submit } from "./forms.js";
@@ -40,10 +40,14 @@ export function tokensPage({ signal, operator }) {
   });
 
   async function create({ name, role, stores }, fields) {
-    const { token } = await post("/v1/tokens", {
+    const { token } = await change("/v1/tokens", {
       name,
       role,
       stores: stores.split(/[\s,]+/).filter(Boolean),
+    }).catch((error) => {
+      if (error instanceof UnknownOutcome)
+        error.message += ` If ${name} is in the list, its secret is lost: revoke it, and use another name.`;
+      throw error;
     });
     fields.reset();
     update(
@@ -56,7 +60,7 @@ export function tokensPage({ signal, operator }) {
   async function revoke(name) {
     const text = "It stops working on every node, and its name cannot be used again.";
     if (!(await confirmation({ title: `Revoke ${name}?`, text, verb: "Revoke token" }))) return;
-    await post(`/v1/tokens/${name}/revoke`);
+    await change(`/v1/tokens/${name}/revoke`);
     await refresh();
   }
 

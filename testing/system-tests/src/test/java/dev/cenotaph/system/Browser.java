@@ -97,6 +97,11 @@ final class Browser implements AutoCloseable {
     use("//*[self::a or self::button]" + named, WebElement::click);
   }
 
+  /** Runs a script in the page, to change what a person cannot: its clock, or its network. */
+  Object run(String script, Object... arguments) {
+    return driver.executeScript(script, arguments);
+  }
+
   void fill(String label, String text) {
     use("//label[starts-with(., '%s')]/*".formatted(label), field -> field.sendKeys(text));
   }

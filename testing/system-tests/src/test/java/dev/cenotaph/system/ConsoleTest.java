@@ -9,71 +9,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
-/** The console in a real browser, against real processes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ConsoleTest {
-  private Path dir;
-  private Browser browser;
-  private TestCluster cluster;
-  private String home;
-
-  @BeforeAll
-  void start(@TempDir Path dir) throws IOException {
-    this.dir = dir;
-    browser = new Browser(dir);
-    cluster = TestCluster.up(dir.resolve("cluster"), TestCluster.ledgerAndCopy());
-    home = cluster.layout.spec("authority-0").http();
-  }
-
-  @AfterAll
-  void stop() {
-    if (cluster != null) {
-      cluster.close();
-    }
-    if (browser != null) {
-      browser.close();
-    }
-  }
-
-  @BeforeEach
-  void signIn() {
-    signIn(cluster.tokens.operator());
-    browser.awaitText("Sign out");
-  }
-
-  @AfterEach
-  void nothingBroke(TestInfo test) {
-    browser.screenshot(test.getTestMethod().orElseThrow().getName());
-    assertThat(browser.errors()).isEmpty();
-  }
-
-  private void signIn(String token) {
-    browser.open(home);
-    browser.awaitText("Sign ");
-    if (browser.text().contains("Sign out")) {
-      browser.press("Sign out");
-    }
-    browser.fill("Token", token + Keys.ENTER);
-  }
-
-  private void go(String route) {
-    browser.open(home + "/console/#/" + route);
-  }
-
-  private boolean erased(String subject) {
-    return cluster.look(TestCluster.path(subject)).json().get("erased").asBoolean();
-  }
-
+/** Each of the console's pages in plain use. */
+class ConsoleTest extends ConsoleFixture {
   @Test
   void anErasureLooksPartialUntilTheLastStoreConfirms() throws IOException {
     cluster.put("ledger-0", "cus-1042", 1, "k").expect(200);
@@ -192,16 +132,11 @@ class ConsoleTest {
 
     browser.fill("Column", "Customer ID");
     browser.press("Check file");
-    browser.press("Erase 2 subjects…");
-    browser.fill("Type 2", "2" + Keys.ENTER);
+    browser.press("Erase 1 subject…");
+    browser.fill("Type 1", "1" + Keys.ENTER);
     browser.awaitText("2 back-1 Reopened since, not erased", "3 gone-1 Acknowledged");
     assertThat(List.of(erased("back-1"), erased("gone-1"), erased("GDPR")))
         .containsExactly(false, true, false);
-  }
-
-  private void check(String name, String content) throws IOException {
-    browser.fill("One id a line", Files.writeString(dir.resolve(name), content).toString());
-    browser.press("Check file");
   }
 
   @Test
@@ -229,8 +164,8 @@ class ConsoleTest {
   void aStoreIsPausedLimitedAndResumedAndTheTrailShowsIt() {
     go("stores");
     browser.press("Pause ledger");
-    browser.awaitText("Resume");
-    assertThat(browser.focused()).as("a refresh keeps the focus").isEqualTo("Resume ledger");
+    TestCluster.soon().until(() -> browser.has("td .badge.hold"));
+    assertThat(browser.focused()).as("a refresh keeps the focus").isEqualTo("Pause ledger");
     browser.press("Limit ledger");
     browser.fill("Rows per second", "5000" + Keys.ENTER);
     browser.awaitText("5,000 rows/s");

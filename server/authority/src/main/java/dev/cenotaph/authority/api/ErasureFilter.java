@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a list of erasures is narrowed to. An empty text, or a null state, matches all.
  *
+ * @param anyState whether cancelled requests are listed though no state or subject asks for them
  * @param ids the erasures asked for by id, or null
  * @param retained whether they must, or must not, wait only for kept rows; null for either
  * @param sinceMs the earliest time of request
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ErasureFilter(
     @Nullable State state,
+    boolean anyState,
     String subject,
     String ticket,
     @Nullable Positions ids,
@@ -47,11 +49,13 @@ record ErasureFilter(
         "newer_than_s",
         "cursor",
         "limit");
-    String state = parameter(context, "state", "partial|complete|held|cancelled", "a state");
+    String state = parameter(context, "state", "partial|complete|held|cancelled|any", "a state");
     String ticket = parameter(context, "ticket", "\\P{Cntrl}+", "a ticket, percent-encoded");
     String retained = parameter(context, "retained", "true|false", "a truth value");
+    boolean any = state.equals("any");
     return new ErasureFilter(
-        state.isEmpty() ? null : State.valueOf(state.toUpperCase(Locale.ROOT)),
+        any || state.isEmpty() ? null : State.valueOf(state.toUpperCase(Locale.ROOT)),
+        any,
         Calls.subjectFilter(context),
         ticket,
         ids(context),
@@ -70,7 +74,7 @@ record ErasureFilter(
     if (allows(State.HELD)) {
       numbers = book.numbers().waiting();
     }
-    if (state == State.CANCELLED || (state == null && !subject.isEmpty())) {
+    if (anyState || state == State.CANCELLED || (state == null && !subject.isEmpty())) {
       numbers = numbers.plus(book.numbers().cancelled());
     }
     numbers = subject.isEmpty() ? numbers : numbers.intersect(book.requestsOf(subject));

@@ -47,6 +47,7 @@ final class ErasureListing {
       @Nullable String ticket,
       @Nullable String dueAt,
       boolean atRisk,
+      boolean late,
       List<String> holdReasons,
       List<String> unconfirmedStores,
       boolean nothingFound,
@@ -183,6 +184,7 @@ final class ErasureListing {
         Strings.emptyToNull(entry.intent().getTicket()),
         Calls.time(dueAtMs),
         ErasureView.atRisk(erasure, entry.intent()),
+        ErasureView.late(catalog, entry),
         List.of(),
         erasure.getUnconfirmedStoresList(),
         erasure.getNothingFound(),
@@ -204,6 +206,7 @@ final class ErasureListing {
         Strings.emptyToNull(request.getTicket()),
         Calls.time(request.getDueAtMs()),
         state.atRisk(request.getDueAtMs()),
+        false,
         state == State.HELD
             ? book.activeOn(request.getSubject()).stream().map(Hold::getReason).toList()
             : List.of(),

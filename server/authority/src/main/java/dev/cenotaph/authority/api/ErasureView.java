@@ -2,6 +2,8 @@ package dev.cenotaph.authority.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
+import dev.cenotaph.authority.state.Catalog;
+import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
@@ -39,6 +41,7 @@ record ErasureView(
     @Nullable String ticket,
     @Nullable String dueAt,
     boolean atRisk,
+    boolean late,
     @Nullable String requestId,
     List<HoldView> holds,
     @Nullable String cancelledBy,
@@ -115,16 +118,24 @@ record ErasureView(
         && State.PARTIAL.atRisk(RequestTerms.dueAtMs(intent));
   }
 
+  /** Whether a store was still awaited at the due date, though none has been at some time since. */
+  static boolean late(Catalog catalog, Entry entry) {
+    return catalog.settledAtMs(entry) > RequestTerms.dueAtMs(entry.intent());
+  }
+
   static long requestNumber(String requestId) {
     return Long.parseLong(requestId.substring(1));
   }
 
   private static Optional<ErasureView> find(View view, long id) {
     return view.erasure(id)
-        .map(erasure -> of(erasure, view.catalog().entries(Positions.of(id)).get(0).intent()));
+        .map(
+            erasure ->
+                of(erasure, view.catalog(), view.catalog().entries(Positions.of(id)).get(0)));
   }
 
-  private static ErasureView of(Erasure erasure, Intent intent) {
+  private static ErasureView of(Erasure erasure, Catalog catalog, Entry entry) {
+    Intent intent = entry.intent();
     Map<String, Progress> stores = new TreeMap<>();
     erasure.getStoresMap().forEach((name, progress) -> stores.put(name, progress(progress)));
     State state = State.of(erasure);
@@ -141,6 +152,7 @@ record ErasureView(
         Strings.emptyToNull(intent.getTicket()),
         Calls.time(RequestTerms.dueAtMs(intent)),
         atRisk(erasure, intent),
+        late(catalog, entry),
         intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),
         List.of(),
         null,
@@ -170,6 +182,7 @@ record ErasureView(
         Strings.emptyToNull(request.getTicket()),
         Calls.time(request.getDueAtMs()),
         state.atRisk(request.getDueAtMs()),
+        false,
         id,
         state == State.HELD
             ? book.activeOn(request.getSubject()).stream().map(HoldView::of).toList()

@@ -120,14 +120,25 @@ public final class Catalog {
     return summary(entry, completion.duties(entry.id, entry.subject)).build();
   }
 
+  /**
+   * When it first waited for no store, or 0 if it always has. Rows may have been kept by rule for
+   * longer.
+   */
+  public long settledAtMs(Entry entry) {
+    return settledAtMs(entry, completion.duties(entry.id, entry.subject));
+  }
+
+  private long settledAtMs(Entry entry, List<Duty> duties) {
+    long atMs = completion.firstCompletedAtMs(duties);
+    // The stores' clocks may be behind the authority's.
+    return atMs == 0 ? 0 : Math.max(atMs, entry.intent.getAtMs());
+  }
+
   Erasure describe(Entry entry) {
     List<Duty> duties = completion.duties(entry.id, entry.subject);
     Erasure.Builder erasure = summary(entry, duties);
     duties.forEach(duty -> erasure.putStores(duty.name(), completion.progress(duty)));
-    long completedAtMs = completion.firstCompletedAtMs(duties);
-    // The stores' clocks may be behind the authority's.
-    erasure.setFirstCompletedAtMs(
-        completedAtMs == 0 ? 0 : Math.max(completedAtMs, entry.intent.getAtMs()));
+    erasure.setFirstCompletedAtMs(settledAtMs(entry, duties));
     return new Remainders(completion).describe(erasure, duties).build();
   }
 

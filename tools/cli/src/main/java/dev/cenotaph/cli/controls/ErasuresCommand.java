@@ -44,7 +44,8 @@ public final class ErasuresCommand extends ListCommand {
   @Option(
       names = "--state",
       paramLabel = "S",
-      description = "partial, complete, held or cancelled.")
+      description =
+          "partial, complete, held, cancelled or any. Default: all but cancelled, unless --subject is given.")
   @Nullable String state;
 
   @Option(names = "--subject", paramLabel = "ID", description = "Only this subject's.")

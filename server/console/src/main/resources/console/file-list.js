@@ -1,0 +1,41 @@
+import { get, listing } from "./api.js";
+
+/** As many ids as are sure to fit in an address. */
+const IDS_PER_CALL = 200;
+const KEY = "cenotaph.file";
+
+/**
+ * Keeps the ids that the last file led to for as long as the tab, and returns a name for them. A
+ * ticket would not find them all, since a subject that was requested before keeps its first.
+ */
+export function keepFileList(ids) {
+  const name = String(Date.now());
+  sessionStorage.setItem(KEY, `${name} ${ids.join(" ")}`);
+  return name;
+}
+
+/** Like `listing`, in the file's order. */
+export function fileListing(name) {
+  const [kept, ...ids] = sessionStorage.getItem(KEY)?.trim().split(" ") ?? [];
+  return async (cursor, limit, signal) => {
+    if (kept !== name) throw new Error("A file's list lasts only in its tab, until the next file.");
+    const from = cursor ?? 0;
+    const part = ids.slice(from, from + Math.min(limit, IDS_PER_CALL));
+    const erasures = part.filter((id) => !id.startsWith("h"));
+    const { items } = erasures.length
+      ? await listing("/v1/erasures", { ids: erasures.join() })(null, erasures.length, signal)
+      : { items: [] };
+    const listed = new Map(items.map((item) => [item.id, item]));
+    const to = from + part.length;
+    return {
+      items: await Promise.all(part.map((id) => listed.get(id) ?? lookUp(id))),
+      next: to < ids.length ? to : null,
+    };
+  };
+}
+
+/** The id of a held request leads to its erasure once that has started. */
+async function lookUp(id) {
+  const found = await get(`/v1/erasures/${id}`);
+  return { ...found, hold_reasons: found.holds.map((hold) => hold.reason) };
+}

@@ -1,0 +1,76 @@
+package dev.cenotaph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** The console in a real browser, against real processes. An operator is signed in. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class ConsoleFixture {
+  Path dir;
+  Browser browser;
+  TestCluster cluster;
+  String home;
+
+  @BeforeAll
+  void start(@TempDir Path dir) throws IOException {
+    this.dir = dir;
+    browser = new Browser(dir);
+    cluster = TestCluster.up(dir.resolve("cluster"), TestCluster.ledgerAndCopy());
+    home = cluster.layout.spec("authority-0").http();
+  }
+
+  @AfterAll
+  void stop() {
+    if (cluster != null) {
+      cluster.close();
+    }
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @BeforeEach
+  void signIn() {
+    signIn(cluster.tokens.operator());
+    browser.awaitText("Sign out");
+  }
+
+  @AfterEach
+  void nothingBroke(TestInfo test) {
+    browser.screenshot(test.getTestMethod().orElseThrow().getName());
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  void signIn(String token) {
+    browser.open(home);
+    browser.awaitText("Sign ");
+    if (browser.text().contains("Sign out")) {
+      browser.press("Sign out");
+    }
+    browser.fill("Token", token + Keys.ENTER);
+  }
+
+  void go(String route) {
+    browser.open(home + "/console/#/" + route);
+  }
+
+  boolean erased(String subject) {
+    return cluster.look(TestCluster.path(subject)).json().get("erased").asBoolean();
+  }
+
+  void check(String name, String content) throws IOException {
+    browser.fill("One id a line", Files.writeString(dir.resolve(name), content).toString());
+    browser.press("Check file");
+  }
+}
