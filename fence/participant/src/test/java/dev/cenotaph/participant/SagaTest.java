@@ -55,6 +55,28 @@ class SagaTest extends Scenario {
   }
 
   @Test
+  void norDoMoreFailingSubjectsThanTheNodeKeepsInMemory() {
+    int failing = 100_500;
+    for (int i = 1; i <= failing; i++) {
+      sweeperFailsOn.add("s" + i);
+      authority.fence("s" + i);
+    }
+    for (int i = 0; i < 100 && node.status().exceptions() < 100_200; i++) {
+      pass(100);
+    }
+    assertThat(node.status().exceptions()).isGreaterThan(100_000);
+    rows.addAll(Collections.nCopies(50_000, new Row("whale", 1)));
+    Positions others = Positions.of(authority.fence("small"), authority.fence("whale"));
+    pass(1000);
+    assertThat(authority.confirmed).isEqualTo(others);
+
+    sweeperFailsOn.clear();
+    pass(60_000);
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, failing + 2));
+    assertThat(node.status().exceptions()).isZero();
+  }
+
+  @Test
   void aHugeSubjectIsSweptInChunksAndCountedOnce() {
     rows.addAll(Collections.nCopies(50_000, new Row("whale", 1)));
     authority.fence("whale");

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.saga;
 
+import com.google.common.primitives.Ints;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Observation;
@@ -13,13 +14,20 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The erasures that are huge or keep failing, and when each is next swept. Gate loop only. */
+/**
+ * The erasures that are huge or keep failing, and when each is next swept. Gate loop only.
+ *
+ * <p>Of those that find no room only the position is kept, since the fence log has the rest. They
+ * are parked, and tried again in rounds that are the longest back-off apart.
+ */
 final class Exceptions {
   private static final Logger LOG = LoggerFactory.getLogger(Exceptions.class);
   private static final int BATCH = 64;
 
-  /** With this many exceptions the engine itself is failing, and new work waits. */
   private static final int MOST = 100_000;
+
+  /** Less, so that a huge subject that is getting on is not parked behind those that are not. */
+  private static final int MOST_FAILING = MOST / 2;
 
   /**
    * After this many failures, which take three seconds, an erasure counts as stuck and no longer
@@ -32,6 +40,7 @@ final class Exceptions {
 
   private final Loop loop;
   private final Receipts receipts;
+  private final SweepCounts counts;
   private final Quarantine quarantine;
   private final Consumer<Positions> withdrawn;
   private final Queue<Sweep> waiting =
@@ -39,26 +48,34 @@ final class Exceptions {
           Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
               .thenComparingLong(sweep -> sweep.position));
 
+  /** The parked positions that wait for the next round, and those left in the present one. */
+  private Positions parked = Positions.NONE;
+
+  private Positions round = Positions.NONE;
+  private long nextRoundAt;
+  private boolean roundWentLast;
   private int uncommittedWithdrawals;
 
   /** {@code withdrawn} is told of stuck erasures once their withdrawal is committed. */
-  Exceptions(Loop loop, Receipts receipts, Quarantine quarantine, Consumer<Positions> withdrawn) {
+  Exceptions(
+      Loop loop,
+      Receipts receipts,
+      SweepCounts counts,
+      Quarantine quarantine,
+      Consumer<Positions> withdrawn) {
     this.loop = loop;
     this.receipts = receipts;
+    this.counts = counts;
     this.quarantine = quarantine;
     this.withdrawn = withdrawn;
   }
 
   int size() {
-    return waiting.size();
-  }
-
-  boolean full() {
-    return waiting.size() >= MOST;
+    return Ints.saturatedCast(waiting.size() + parked.size() + round.size());
   }
 
   Positions positions() {
-    return Sweep.positionsOf(List.copyOf(waiting));
+    return Sweep.positionsOf(List.copyOf(waiting)).plus(parked).plus(round);
   }
 
   /** Whether the authority has yet to commit the withdrawal of a stuck erasure. */
@@ -72,11 +89,33 @@ final class Exceptions {
     waiting.clear();
     all.forEach(sweep -> sweep.dueAt = loop.nanos());
     waiting.addAll(all);
+    nextRoundAt = loop.nanos();
   }
 
   boolean anyDue() {
     Sweep next = waiting.peek();
     return next != null && next.dueAt - loop.nanos() <= 0;
+  }
+
+  /**
+   * Removes one pass's worth of the parked ones, unless it is the others' turn. The caller reads
+   * them from the fence log, and hands them to {@link #unparked}.
+   */
+  Positions takeParked() {
+    if (round.isEmpty() && !parked.isEmpty() && nextRoundAt - loop.nanos() <= 0) {
+      round = parked;
+      parked = Positions.NONE;
+    }
+    roundWentLast = !round.isEmpty() && !(roundWentLast && anyDue());
+    Positions batch = roundWentLast ? round.lowest(BATCH) : Positions.NONE;
+    round = round.minus(batch);
+    return batch;
+  }
+
+  /** They have waited as long as any, so another failure counts as one of many. */
+  static List<Sweep> unparked(List<Sweep> sweeps) {
+    sweeps.forEach(sweep -> sweep.failures = MAX_DOUBLINGS);
+    return sweeps;
   }
 
   /** Removes one pass's worth of those that are due. */
@@ -92,17 +131,18 @@ final class Exceptions {
   void retryLater(List<Sweep> sweeps) {
     Sweep worthLogging = null;
     List<Sweep> stuck = new ArrayList<>();
+    List<Sweep> others = new ArrayList<>();
     for (Sweep sweep : sweeps) {
       sweep.dueAt = loop.nanos();
       if (sweep.error != null) {
-        Duration backoff =
-            FIRST_BACKOFF.multipliedBy(1L << Math.min(sweep.failures, MAX_DOUBLINGS));
+        Duration backoff = backoff(hasRoom(sweep) ? sweep.failures : MAX_DOUBLINGS);
         sweep.dueAt += backoff.toNanos();
         receipts.failed(sweep.position, sweep.error, loop.epochMillis() + backoff.toMillis());
         worthLogging = Integer.bitCount(++sweep.failures) == 1 ? sweep : worthLogging;
       }
-      (isStuck(sweep) ? stuck : waiting).add(sweep);
+      (isStuck(sweep) ? stuck : others).add(sweep);
     }
+    keep(others);
     if (!stuck.isEmpty()) {
       withdraw(stuck);
     }
@@ -116,6 +156,29 @@ final class Exceptions {
     if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
       receipts.flush();
     }
+  }
+
+  private static Duration backoff(int failures) {
+    return FIRST_BACKOFF.multipliedBy(1L << Math.min(failures, MAX_DOUBLINGS));
+  }
+
+  private boolean hasRoom(Sweep sweep) {
+    return waiting.size() < (sweep.error == null ? MOST : MOST_FAILING);
+  }
+
+  private void keep(List<Sweep> sweeps) {
+    List<Sweep> overflow = new ArrayList<>();
+    for (Sweep sweep : sweeps) {
+      (hasRoom(sweep) ? waiting : overflow).add(sweep);
+    }
+    if (overflow.isEmpty()) {
+      return;
+    }
+    if (parked.isEmpty()) {
+      nextRoundAt = loop.nanos() + backoff(MAX_DOUBLINGS).toNanos();
+    }
+    overflow.forEach(counts::forgotten);
+    parked = parked.plus(Sweep.positionsOf(overflow));
   }
 
   private boolean isStuck(Sweep sweep) {
@@ -138,7 +201,7 @@ final class Exceptions {
         () -> {
           uncommittedWithdrawals--;
           withdrawn.accept(positions);
-          waiting.addAll(stuck);
+          keep(stuck);
         });
   }
 }

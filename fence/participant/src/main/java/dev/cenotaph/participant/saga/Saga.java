@@ -99,6 +99,7 @@ public final class Saga {
         new Exceptions(
             loop,
             receipts,
+            tools.counts(),
             quarantine,
             stuck -> quarantine.excuse(halted ? Positions.NONE : stuck));
     newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
@@ -289,7 +290,7 @@ public final class Saga {
       takeWhatNoRowPredates();
     }
     boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
-    if (taken.watermark() < (takeAll ? fences.position() : ownThrough) && !exceptions.full()) {
+    if (taken.watermark() < (takeAll ? fences.position() : ownThrough)) {
       if (!newest.busy && !todo().isEmpty()) {
         take(newest, todo().highest(NEWEST_BATCH));
       }
@@ -297,8 +298,8 @@ public final class Saga {
         take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
       }
     }
-    if (!exceptional.busy && exceptions.anyDue()) {
-      run(exceptional, exceptions.takeDue(), Positions.NONE);
+    if (!exceptional.busy) {
+      retryExceptions();
     }
     if (progress.ridersDue()) {
       save(List.of(), Inspections.Result.NONE, () -> {});
@@ -342,17 +343,30 @@ public final class Saga {
     progress.hurryRiders();
   }
 
+  private void retryExceptions() {
+    Positions parked = exceptions.takeParked();
+    if (!parked.isEmpty()) {
+      read(exceptional, parked, due -> run(exceptional, Exceptions.unparked(due), Positions.NONE));
+    } else if (exceptions.anyDue()) {
+      run(exceptional, exceptions.takeDue(), Positions.NONE);
+    }
+  }
+
   private void take(Lane lane, Positions positions) {
     take(lane, positions, positions);
   }
 
   private void take(Lane lane, Positions positions, Positions toSweep) {
-    lane.busy = true;
     taken = taken.plus(positions);
     takenAt = taken.watermark() < fences.position() ? takenAt : loop.nanos();
+    read(lane, toSweep, sweeps -> run(lane, sweeps, positions.minus(Sweep.positionsOf(sweeps))));
+  }
+
+  private void read(Lane lane, Positions positions, Consumer<List<Sweep>> then) {
+    lane.busy = true;
     lane.worker.call(
-        () -> ownErasures(toSweep),
-        sweeps -> run(lane, sweeps, positions.minus(Sweep.positionsOf(sweeps))),
+        () -> ownErasures(positions),
+        then,
         error -> {
           throw new IllegalStateException("Cannot read or sync the fence log", error);
         });

@@ -114,6 +114,13 @@ public final class SweepCounts {
     part.stream().filter(sweep -> sweep.rowsLeft < 0).forEach(s -> lostThrough(s.position));
   }
 
+  /** Gives up on the count of a sweep that will begin again from nothing. */
+  void forgotten(Sweep sweep) {
+    if (sweep.rowsSwept > 0 || sweep.countAsked) {
+      lostThrough(sweep.position);
+    }
+  }
+
   void swept(List<Sweep> part, long[] removed, Receipts receipts) {
     unreported--;
     for (int i = 0; i < removed.length; i++) {
