@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -188,6 +189,20 @@ class WritesTest {
     assertThat(restarted.keys()).containsExactly("sent", "later");
     assertThat(restarted.writes.element().id()).isEqualTo(node.writes.element().id());
     assertThat(ledger.count("s").get()).isEqualTo(2);
+  }
+
+  /** Like a node of 0.1.0, these ignore the sender, and nothing in their answers says otherwise. */
+  @Test
+  void aWriteThatMayBeStoredIsNotSentAgainToANodeThatKeepsRepeats() throws Exception {
+    node.staySilent();
+    CompletableFuture<Outcome> sent = ledger(OPTIONS).tryWrite(put("sent"));
+    await().until(() -> node.writes.size() == 1);
+    cluster.kill("ledger-0");
+    FakeRows restarted = new FakeRows();
+    cluster.restart("ledger-0", restarted);
+    sent.get();
+
+    KnownBug.expectedToFail("known-9", () -> assertThat(restarted.keys()).isEmpty());
   }
 
   @Test

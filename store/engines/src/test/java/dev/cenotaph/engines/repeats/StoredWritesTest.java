@@ -6,6 +6,7 @@ import static dev.cenotaph.engines.repeats.Verdict.OVERTAKEN;
 import static dev.cenotaph.engines.repeats.Verdict.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
 import java.util.ArrayList;
@@ -53,6 +54,30 @@ class StoredWritesTest {
     assertThat(table.judge(again(1, 1))).isEqualTo(FORGOTTEN);
     assertThat(table.judge(again(1, 2))).isEqualTo(STORED);
     assertThat(table.judge(again(1, 3))).isEqualTo(NEW);
+  }
+
+  @Test
+  void anOriginalThatComesAfterItsResendIsNotNewThoughItsSenderIsForgotten() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    table.add(again(1, 1));
+    for (int sender = 2; sender <= 4; sender++) {
+      table.add(first(sender, 1));
+    }
+
+    KnownBug.expectedToFail(
+        "known-8", () -> assertThat(table.judge(first(1, 1))).isNotEqualTo(NEW));
+  }
+
+  @Test
+  void aKeyIsNotNewHoweverManyOthersCameJustAfterIt() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    Stamp original = keyed("ann", 1, "order");
+    table.add(original);
+    for (int i = 0; i < 2 * THREE_SENDERS.keys(); i++) {
+      table.add(keyed("bob", 1, "order-" + i));
+    }
+
+    KnownBug.expectedToFail("known-8", () -> assertThat(table.judge(original)).isNotEqualTo(NEW));
   }
 
   @Test

@@ -20,8 +20,10 @@ import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Disturbance;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.workload.Stores;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -158,6 +160,21 @@ class CopiesCheckerTest extends TinyHistories {
     disturbances.add(new Disturbance(SEARCH, 15, 100));
     passes(write, row, audited(FIRST, 1), audited(FIRST, 2), audited(SECOND, 1));
     breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, audited(FIRST, 1), audited(FIRST, 1));
+  }
+
+  @Test
+  void oneWriteDoesNotExplainMoreRefusalsThanItCanHaveHadSendings() throws IOException {
+    Write write = write(SEARCH, 1, 10, ACCEPTED);
+    disturbances.add(new Disturbance(SEARCH, 0, 100));
+    List<Event> events = new ArrayList<>(List.of(write, row(SEARCH, write)));
+    passes(events.toArray(Event[]::new));
+    // The write was answered within 10 microseconds.
+    for (int sequence = 1; sequence <= 1000; sequence++) {
+      events.add(audited(FIRST, sequence));
+    }
+
+    KnownBug.expectedToFail(
+        "known-34", () -> breaks(Violation.AUDIT_WITHOUT_REFUSAL, events.toArray(Event[]::new)));
   }
 
   @Test
