@@ -107,11 +107,14 @@ class RecoveryTest {
 
   @Test
   void restoreKeepsDataThatADamagedBackupWouldReplace() throws Exception {
-    node = new TestNode(dir, StoreKind.APPEND_LOG);
+    node = new TestNode(dir, StoreKind.BLOB);
     node.serve(NO_TRIMMING);
     node.put("ann", 0, 5);
     node.store().backup().get();
     node.close();
+    // A backup on a disk of its own shares no file with the data.
+    copy(node.layout().backups(), dir.resolve("apart"));
+    copy(dir.resolve("apart"), node.layout().backups());
     TestNode.damage(node.layout().backups(), "0000300003");
 
     assertThatThrownBy(() -> Restore.newest(node.config()))

@@ -140,11 +140,12 @@ class ReplicaTest {
   @Test
   void whatItHasReceivedIsDurableOnceItsPrimaryIsAway() throws Exception {
     startBoth(StoreKind.KEY_VALUE);
+    var data = new DataFolder(replica.layout().data());
+    until(() -> data.marker().offset() == 10);
     primary.put("ann", 10, 15);
     replica.awaitCaughtUpWith(primary);
     primary.close();
 
-    var data = new DataFolder(replica.layout().data());
     until(() -> data.marker().offset() == 15);
   }
 
