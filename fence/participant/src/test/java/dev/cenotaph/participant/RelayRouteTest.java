@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Lease;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,17 @@ class RelayRouteTest extends Scenario {
     authority.fence("ann");
     assertThat(write(ANN).refused).hasSize(1);
     assertThat(authority.barriersToMembers).isZero();
+  }
+
+  @Test
+  void aRelayThatHidesAFenceLetsNoStaleWriteIn() {
+    assertThat(write(ANN).admitted).hasSize(1);
+    authority.relayHidesFences = true;
+    authority.fence("ann");
+
+    Batch stale = write(ANN);
+
+    KnownBug.expectedToFail("known-25", () -> assertThat(stale.admitted).isEmpty());
   }
 
   @Test

@@ -50,6 +50,8 @@ final class ScriptedAuthority implements AuthorityLink {
   boolean auditDown;
   boolean hasRelay;
   boolean relaySilent;
+  boolean relayHidesFences;
+  private LogHead headBeforeHiding = LogHead.getDefaultInstance();
   int barriersToMembers;
   Positions confirmed = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
@@ -200,7 +202,17 @@ final class ScriptedAuthority implements AuthorityLink {
   }
 
   private void relay(BarrierRequest request) {
-    if (!relaySilent) {
+    if (relayHidesFences) {
+      listener.accept(
+          BarrierReply.newBuilder()
+              .setRound(request.getRound())
+              .setRoster(incarnation)
+              .setApplied(request.getPosition())
+              .setThrough(headBeforeHiding)
+              .build(),
+          members());
+    } else if (!relaySilent) {
+      headBeforeHiding = log.head();
       listener.accept(
           BarrierReply.newBuilder()
               .setRound(request.getRound())

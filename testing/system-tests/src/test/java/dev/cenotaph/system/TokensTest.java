@@ -3,16 +3,25 @@ package dev.cenotaph.system;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.ClientOptions;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokensGrpc;
+import dev.cenotaph.protocol.v1.WatchTokensRequest;
 import dev.cenotaph.system.TestCluster.Answer;
+import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +30,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +166,44 @@ class TokensTest {
     cluster.operate("POST", "/v1/tokens/leaver/revoke", Map.of()).expect(200);
     soon().until(() -> cluster.send("ledger-0", token, "GET", "/v1/status", "").status() == 401);
 
+    restoreFrom(saved);
+
+    assertThat(cluster.send("authority-0", token, "GET", "/v1/me", "").status()).isEqualTo(401);
+    assertThat(cluster.erasure(held).get("state").asText()).isEqualTo("held");
+    assertThat(cluster.erasure(held).at("/holds/0/expires_at").isTextual()).isTrue();
+  }
+
+  @Test
+  void afterARecoveryAStoreCannotMakeUpARevocation() throws IOException {
+    String token = create("bystander", "auditor");
+    Path backup = Path.of(cluster.operate("POST", "/v1/backup", Map.of()).expect(200).text("path"));
+    restoreFrom(Files.copy(backup, cluster.layout.dir().resolve("saved.zip")));
+    Supplier<Integer> status =
+        () -> cluster.send("authority-0", token, "GET", "/v1/me", "").status();
+    soon().until(() -> status.get() == 200);
+
+    Token.Builder claim =
+        Token.newBuilder()
+            .setSha256(Grant.of("bystander", Role.AUDITOR, token).tokenSha256())
+            .setRevokedIn(1);
+    ManagedChannel store =
+        Channels.peer(cluster.layout.config("ledger-0"), cluster.layout.spec("authority-0").rpc());
+    try {
+      TokensGrpc.newBlockingStub(store)
+          .withDeadlineAfter(1, TimeUnit.MINUTES)
+          .watch(WatchTokensRequest.newBuilder().addRevoked(claim).build())
+          .next();
+      for (int looks = 0; looks < 300 && status.get() != 401; looks++) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      }
+    } finally {
+      store.shutdownNow();
+    }
+
+    KnownBug.expectedToFail("known-25", () -> assertThat(status.get()).isNotEqualTo(401));
+  }
+
+  private void restoreFrom(Path saved) throws IOException {
     for (int i = 0; i < 3; i++) {
       cluster.wipe("authority-" + i);
     }
@@ -164,10 +213,6 @@ class TokensTest {
     soon().until(() -> cluster.send("authority-2", "", "GET", "/readyz", "").status() != 0);
     assertThat(cli(Map.of(), 0, "restore", "authority-0", "--from", saved.toString(), "--yes"))
         .contains("legal holds");
-
-    assertThat(cluster.send("authority-0", token, "GET", "/v1/me", "").status()).isEqualTo(401);
-    assertThat(cluster.erasure(held).get("state").asText()).isEqualTo("held");
-    assertThat(cluster.erasure(held).at("/holds/0/expires_at").isTextual()).isTrue();
   }
 
   private String create(String name, String role, String... stores) {

@@ -60,7 +60,9 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       throw partial(erasure.getPendingStoresList())
           .with("pending_nodes", erasure.getPendingNodesList());
     }
-    long acknowledgedAtMs = acknowledgements.atMs(erasure.getId());
+    // The node that answered may have had a slow clock.
+    long acknowledgedAtMs =
+        Math.max(acknowledgements.atMs(erasure.getId()), erasure.getRequestedAtMs());
     Authority authority = trail.authority();
     Map<String, Aftermath> since =
         Maps.uniqueIndex(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -76,6 +77,16 @@ class WitnessesTest extends AuthorityFixture {
           .hasCauseInstanceOf(ConflictException.class)
           .hasMessageContainingAll("ledger-0", "cenotaph recover");
     }
+  }
+
+  @Test
+  void aMarkThatNoAuthorityIssuedStopsNoErasure() {
+    greet("ledger-0", Mark.newBuilder().setNumber(1000).setId(7).build());
+
+    CompletableFuture<?> erasure = settled(authority.erase(List.of(change("bo", 0)), "ann"));
+
+    assertThat(erasure).isDone();
+    KnownBug.expectedToFail("known-25", () -> assertThat(erasure).isCompleted());
   }
 
   @Test

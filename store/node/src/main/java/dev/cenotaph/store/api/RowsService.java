@@ -41,6 +41,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   private final Requests requests;
   private final Executor files;
   private final AtomicInteger writeStreams = new AtomicInteger();
+  private final WriteShares shares = new WriteShares();
 
   RowsService(BoundedReads reads, Requests requests, Executor files) {
     this.reads = reads;
@@ -50,8 +51,13 @@ final class RowsService extends RowsGrpc.RowsImplBase {
 
   @Override
   public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> client) {
-    Callers.require(Role.WRITER);
-    return new WriteCall(requests, call(client), NetworkThread.current(), writeStreams);
+    String token = Callers.require(Role.WRITER).name();
+    return new WriteCall(
+        requests,
+        call(client),
+        NetworkThread.current(),
+        writeStreams,
+        shard -> shares.of(token, shard));
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,18 +59,21 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private static final int WRITE_BYTES = 256;
 
   private static final TurnedAway TOO_MUCH_IN_FLIGHT =
-      Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "This stream has too many writes in flight");
+      Messages.turnedAway(
+          TurnedAway.Cause.OVERLOADED, "This stream or its token has too many writes in flight");
 
   private final Requests requests;
   private final StreamWriters writers;
   private final ServerCallStreamObserver<WriteReply> client;
   private final Executor sender;
   private final AtomicInteger openStreams;
+  private final IntFunction<WriteShares.Share> shares;
   private final Claim memory = CallCosts.claimForUnsent();
   private final BooleanSupplier tokenStands = Callers.standing();
 
   // Guarded by this.
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
+  private WriteShares.@Nullable Share share;
   private long unanswered;
   private long unansweredBytes;
   private long chargedUnits;
@@ -84,7 +88,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       Requests requests,
       ServerCallStreamObserver<WriteReply> client,
       Executor sender,
-      AtomicInteger openStreams) {
+      AtomicInteger openStreams,
+      IntFunction<WriteShares.Share> shares) {
+    this.shares = shares;
     this.openStreams = openStreams;
     openStreams.incrementAndGet();
     this.requests = requests;
@@ -192,7 +198,11 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   private void submit(List<Write> writes, long bytes, boolean oneShard) {
     synchronized (this) {
-      if (unansweredBytes >= MAX_UNANSWERED_BYTES) {
+      if (share == null) {
+        // The Java client has a stream for each shard. One that mixes them is charged to its first.
+        share = shares.apply(requests.router().shardOf(writes.get(0).subject()));
+      }
+      if (unansweredBytes >= MAX_UNANSWERED_BYTES || !share.take(bytes)) {
         reject(writes, TOO_MUCH_IN_FLIGHT);
         return;
       }
@@ -204,8 +214,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   /** Answers writes that were never submitted, and so hold no bytes. */
   private synchronized void reject(List<Write> writes, TurnedAway why) {
     long others = unansweredBytes;
+    unansweredBytes = 0;
     turnedAway(writes, why);
     unansweredBytes = others;
+    release(unanswered == 0 ? others : 0);
   }
 
   private void addRun(long firstId, long count) {
@@ -230,10 +242,17 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   /** The writes are taken to be of average size, which saves keeping each one's. */
   private void answered(int writes) {
-    unansweredBytes -= unansweredBytes * writes / Math.max(1, unanswered);
+    release(unansweredBytes * writes / Math.max(1, unanswered));
     unanswered -= writes;
     charge();
     wakeSender();
+  }
+
+  private void release(long bytes) {
+    unansweredBytes -= bytes;
+    if (share != null && bytes > 0) {
+      share.release(bytes);
+    }
   }
 
   private void charge() {
@@ -310,6 +329,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   private synchronized void end() {
+    release(unansweredBytes);
     ended = true;
     unsent.clear();
   }

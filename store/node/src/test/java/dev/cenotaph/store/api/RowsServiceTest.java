@@ -79,6 +79,28 @@ class RowsServiceTest {
   }
 
   @Test
+  void oneTokensStreamsTogetherLeaveRoomAtTheGateAndGetTheirShareBack() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    node.store.holding = true;
+    List<Mutation> writes = Collections.nCopies(40_000, put("k", 1));
+    int fitting = Math.toIntExact(WriteShares.BYTES / (writes.size() * (256L + 5)));
+    for (int i = 0; i < fitting; i++) {
+      writer.write().write(batch(1, writes));
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> node.store.held.size() == fitting);
+    node.store.holding = false;
+
+    var oneTooMany = writer.write();
+    oneTooMany.write(batch(1, writes));
+    assertThat(finish(oneTooMany).getRejectionsCount()).isEqualTo(writes.size());
+
+    node.store.held.forEach(Runnable::run);
+    var later = writer.write();
+    later.write(batch(1, writes));
+    assertThat(finish(later).getRejectionsCount()).isZero();
+  }
+
+  @Test
   void clientThatDoesNotReadIsStoppedAndLosesNoAnswer() throws Exception {
     start(StoreKind.KEY_VALUE);
     var why = Messages.turnedAway(TurnedAway.Cause.OVERLOADED, "x".repeat(100));

@@ -30,6 +30,7 @@ import dev.cenotaph.store.data.Answers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -39,6 +40,11 @@ final class ScriptedStore implements Store {
   private static final ReadFilter SHOW_ALL = subject -> 0;
 
   final AtomicInteger writesSeen = new AtomicInteger();
+
+  /** While this is set, each batch waits in {@link #held} for its acceptance to be run. */
+  volatile boolean holding;
+
+  final List<Runnable> held = new CopyOnWriteArrayList<>();
   final AtomicInteger openUploads = new AtomicInteger();
   volatile Function<Write, Rejection> verdict = write -> null;
   volatile boolean leads = true;
@@ -73,6 +79,10 @@ final class ScriptedStore implements Store {
   }
 
   private synchronized void write(List<Write> writes, Outcomes outcomes) {
+    if (holding) {
+      held.add(() -> outcomes.accepted(writes));
+      return;
+    }
     for (Write write : writes) {
       writesSeen.incrementAndGet();
       Rejection rejection = verdict.apply(write);
