@@ -18,7 +18,7 @@ The agent remembers the last 8,192 keys before each of its newest 256 cursors, a
 
 ## Test
 
-`ListingTest.noKeyIsListedTwiceWhenTheServerShrinksItsTable`. `norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages` is expected to fail.
+`ListingTest.noKeyIsListedTwiceWhenTheServerShrinksItsTable`. `norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages` is expected to fail. Its first form drove a real server, and showed the repeat on Redis 7.0, but waited in vain for a table as small on Valkey 9.1.
 
 ## Cost
 

@@ -95,36 +95,27 @@ class ListingTest extends CacheFixture {
     }
   }
 
+  /** How far SCAN goes back depends on the server's version, so the test plays the server. */
   @Test
-  void norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages() throws Exception {
-    String script = "for i = 1, %d do redis.call(%s) end";
-    server.raw(redis -> redis.eval(script.formatted(CROWD, "'SET', 'user:bob:' .. i, 'v'")));
-    RowPage page = store.list("bob", "", 1000);
-    Row first = page.getRows(0);
-    for (int listed = page.getRowsCount(); listed < 9000; listed += page.getRowsCount()) {
-      page = store.list("bob", page.getNext(), 1000);
+  void norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages() {
+    ListedKeys listed = new ListedKeys();
+    ListedKeys.Page page = listed.from("bob", "0");
+    for (int i = 0; i < 9000; i++) {
+      page.add("user:bob:" + i);
     }
-    server.raw(redis -> redis.eval(script.formatted(CROWD, "'DEL', 'user:bob:' .. i")));
-    pool.set("user:bob:" + first.getKey(), "v");
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> tableSizes().matches("(?s)(?!.*table size: (\\d\\d)).*"));
+    page.endAt("8");
+    ListedKeys.Page next = listed.from("bob", "8");
+    assertThat(next.add("user:bob:8999")).isFalse();
 
-    List<Row> rest = store.list("bob", page.getNext(), 1000).getRowsList();
-
-    KnownBug.expectedToFail("known-17", () -> assertThat(rest).doesNotContain(first));
+    KnownBug.expectedToFail("known-17", () -> assertThat(next.add("user:bob:0")).isFalse());
   }
 
   private boolean tableIsSmall() {
-    return !tableSizes().matches("(?s).*table size: \\d{5}.*");
-  }
-
-  private String tableSizes() {
     byte[] stats =
         (byte[])
             server.raw(
                 redis -> redis.sendCommand(() -> "DEBUG".getBytes(ISO_8859_1), "HTSTATS", "0"));
-    return new String(stats, ISO_8859_1);
+    return !new String(stats, ISO_8859_1).matches("(?s).*table size: \\d{5}.*");
   }
 
   private List<Row> listAll(String subject, int limit) throws IOException {
