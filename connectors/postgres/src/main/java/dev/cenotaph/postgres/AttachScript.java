@@ -169,6 +169,9 @@ final class AttachScript {
                 .formatted(table.id, UndatedRows.name(link), ifItHasRows));
       }
     }
+    if (was != null) {
+      script.append(anonymizeFurther(table, was.rule()));
+    }
     if (!config.accept().contains(table.name) && leftBehind.mayBeIn(schema, table, was)) {
       script.append("INSERT INTO cenotaph.left_behind VALUES (%d);\n".formatted(table.id));
     }
@@ -180,6 +183,29 @@ final class AttachScript {
       script.append(Surveyor.NOTE_REPAIR + " AND " + ifItHasRows + ";\n");
     }
     return script.toString();
+  }
+
+  /** No sweep finds an anonymized row again, so it loses the rule's new columns here. */
+  private static String anonymizeFurther(PersonalTable table, Rule was) {
+    List<String> before = was.listed().anonymize();
+    List<Column> more =
+        table.anonymized().stream()
+            .filter(column -> before != null && !before.contains(column.name()))
+            .toList();
+    if (more.isEmpty()) {
+      return "";
+    }
+    String rows =
+        "num_nonnulls(%s) > 0 AND EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)"
+            .formatted(
+                Quote.list(more, column -> column.in("t")), KeyedHash.of(table.anonymizedKey("t")));
+    String update =
+        "UPDATE %s t SET %s WHERE %s"
+            .formatted(table.name, Quote.list(more, column -> column.sql() + " = NULL"), rows);
+    String body =
+        "BEGIN IF EXISTS (SELECT FROM %s t WHERE %s) THEN PERFORM cenotaph_private.quietly(%d, %s); END IF; END"
+            .formatted(table.name, rows, table.id, Quote.text(update));
+    return "DO " + Quote.body(body) + ";\n";
   }
 
   /** A generation column is restored with its rows. Nothing else that dates a row is. */

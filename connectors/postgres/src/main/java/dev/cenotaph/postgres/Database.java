@@ -22,6 +22,15 @@ final class Database implements Closeable {
   private static final String AGENT_SETTINGS =
       "SET search_path = pg_catalog, pg_temp; SET enable_bitmapscan = off";
 
+  /**
+   * For the transactions that run all the time. One that waited longer than the server's
+   * deadlock_timeout could have the team's statement cancelled in its place.
+   */
+  private static final String YIELDS = "SET lock_timeout = '500ms'";
+
+  /** Undoes that for one transaction, which changes something and must get its turn. */
+  static final String INSISTS = "SET LOCAL lock_timeout = '2s'";
+
   private static final String HAS_ITS_FENCES =
       "(position <= (SELECT max(position) FROM cenotaph.fence)) IS TRUE";
 
@@ -65,6 +74,7 @@ final class Database implements Closeable {
       guard.committed(
           transaction(
               sql -> {
+                sql.script(INSISTS);
                 long serial = sql.number(update, values);
                 with.run(sql);
                 return serial;
@@ -98,8 +108,8 @@ final class Database implements Closeable {
   Database(PostgresConfig config, String node) throws IOException {
     this.config = config;
     this.node = node;
-    Sql first = connect("control", PATIENCE_S);
-    control = new Link(first);
+    control = yieldingLink("control");
+    Sql first = control.connection;
     try {
       first.transaction(this::requireOurs);
     } catch (IOException e) {
@@ -121,6 +131,7 @@ final class Database implements Closeable {
   void claim() throws IOException {
     control.connection.transaction(
         sql -> {
+          sql.script(INSISTS);
           sql.run("SELECT cenotaph.end_other_agents()");
           requireOurs(sql);
           // The time keeps a restored database from giving out an owner's number again.
@@ -170,6 +181,16 @@ final class Database implements Closeable {
   /** Only while the store is being opened. */
   Link link(String purpose) throws IOException {
     return new Link(connect(purpose, PATIENCE_S));
+  }
+
+  /** The same, for work that is repeated soon if it cannot get a lock. */
+  Link yieldingLink(String purpose) throws IOException {
+    Link link = link(purpose);
+    return link.stepwise(
+        sql -> {
+          sql.script(YIELDS);
+          return link;
+        });
   }
 
   /** The same, for statements that may run for hours. */

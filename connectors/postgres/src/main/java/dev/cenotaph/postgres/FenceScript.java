@@ -16,6 +16,10 @@ final class FenceScript {
   private static final String VALIDATING =
       "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
 
+  private static final String HAS_JUDGE =
+      "cenotaph_private.has_judge(%1$s::regclass) OR cenotaph_private.require_judge(%1$s::regclass)"
+          .formatted(MEMBER + MEMBER);
+
   /** More go into a function, or every query would plan them all, and many would be compiled. */
   private static final int MOST_JOINS_IN_A_POLICY = 2;
 
@@ -56,7 +60,10 @@ final class FenceScript {
                 Quote.list(neededColumns(), column -> Quote.text(column.name())),
                 Quote.list(triggers.keySet(), Quote::text),
                 table.simple(),
-                format(policy() + conflictPolicy()),
+                format(
+                    policy()
+                        + conflictPolicy()
+                        + new KeyHolders(schema, table).truncateTrigger(MEMBER)),
                 format(
                     Quote.join(
                         triggers.entrySet(),
@@ -129,7 +136,7 @@ final class FenceScript {
       return start
           + """
           USING (CASE WHEN %1$s THEN %2$s ELSE cenotaph_private.current(%3$s, %4$s) END OR %5$s)
-          WITH CHECK (true);
+          WITH CHECK (%8$s);
           CREATE POLICY cenotaph_insert ON %6$s AS RESTRICTIVE FOR INSERT
           WITH CHECK (CASE WHEN %1$s AND coalesce(
               (SELECT false FROM cenotaph_private.fence " f" WHERE " f".subject = %7$s), %4$s = 1)
@@ -141,13 +148,14 @@ final class FenceScript {
                   claims.generation(link, MEMBER),
                   VALIDATING,
                   MEMBER,
-                  link.subject(MEMBER));
+                  link.subject(MEMBER),
+                  HAS_JUDGE);
     }
     return start
         + """
         USING (CASE WHEN %s OR (NOT %s AND %s IS NOT NULL) THEN true
           ELSE %s -> 'live' IS DISTINCT FROM 'false' OR %s END)
-        WITH CHECK (true)"""
+        WITH CHECK (%s)"""
             .formatted(
                 table.joins() <= MOST_JOINS_IN_A_POLICY
                     ? claims.anyLive(table.links, MEMBER)
@@ -155,7 +163,8 @@ final class FenceScript {
                 Quote.any(table.links, link -> link.present(MEMBER)),
                 Claims.UNSEEN,
                 TableFunctions.bestClaim(table, MEMBER),
-                VALIDATING);
+                VALIDATING,
+                HAS_JUDGE);
   }
 
   /** Policies are checked in the order of their names. See admit_conflict in judge.sql. */

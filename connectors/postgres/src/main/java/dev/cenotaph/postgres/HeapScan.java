@@ -65,7 +65,7 @@ final class HeapScan implements RowScan {
   private final Unnameable unnameable;
 
   HeapScan(Database database, Sweeps sweeps, Unnameable unnameable) throws IOException {
-    scans = database.link("patrol");
+    scans = database.yieldingLink("patrol");
     this.sweeps = sweeps;
     this.unnameable = unnameable;
   }

@@ -17,12 +17,14 @@ final class KeyHolders {
   private static final String NEW = "\" new\"";
   private static final String OLD = "\" old\"";
 
+  private final Schema schema;
   private final PersonalTable table;
   private final List<Link.Via> links;
   private final Set<Column> deciding;
   private final Claims claims = new Claims();
 
   KeyHolders(Schema schema, PersonalTable table) {
+    this.schema = schema;
     this.table = table;
     links = schema.linksTo(table);
     deciding = new LinkedHashSet<>(schema.joinedColumns(table));
@@ -45,6 +47,17 @@ final class KeyHolders {
     return triggers;
   }
 
+  /** A partition inherits no trigger for statements, so each member gets this with its policies. */
+  String truncateTrigger(String member) {
+    return links.isEmpty()
+        ? ""
+        : """
+        ;
+        CREATE OR REPLACE TRIGGER zzz_cen_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION %2$s();
+        ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER zzz_cen_truncate"""
+            .formatted(member, table.object("emptied"));
+  }
+
   /**
    * A statement that records the keys of a row which a subscriber drops, as its sweep would have.
    */
@@ -61,6 +74,10 @@ final class KeyHolders {
             table.object("dropped") + "(" + NEW + " record) RETURNS void",
             TableFunctions.AS_OWNER,
             "BEGIN\n" + forEachLink(this::record) + "END")
+        + TableFunctions.function(
+            table.object("emptied") + "() RETURNS trigger",
+            TableFunctions.AS_OWNER,
+            "BEGIN\n" + forEachLink(this::leaveAll) + "RETURN NULL;\nEND")
         + TableFunctions.function(
             table.object("holders") + "() RETURNS trigger",
             TableFunctions.AS_OWNER,
@@ -152,17 +169,30 @@ final class KeyHolders {
 
   /** It runs before the write, so that the rows which a cascade reaches still have their owners. */
   private String leave(Link.Via link) {
+    String same = WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList());
+    return noteFormer(link, "", OLD, "(TG_OP = 'DELETE' OR NOT " + same + ")");
+  }
+
+  /** The rows under a foreign key are truncated too. */
+  private String leaveAll(Link.Via link) {
+    return schema.enforced(link)
+        ? "NULL"
+        : noteFormer(link, table.name + " t,", "t", "t.tableoid = TG_RELID");
+  }
+
+  private String noteFormer(Link.Via link, String from, String row, String leaves) {
     return """
         INSERT INTO cenotaph.former SELECT %s, c.subject, c.generation, %s, %s
-        FROM (SELECT %s) k, LATERAL (%s) c
-        WHERE (TG_OP = 'DELETE' OR NOT %s) AND c.standing AND %s ON CONFLICT DO NOTHING"""
+          FROM %s LATERAL (SELECT %s) k, LATERAL (%s) c
+          WHERE %s AND c.standing AND %s ON CONFLICT DO NOTHING"""
         .formatted(
             link.form().hash("k"),
             Quote.text(link.form().kind()),
             link.form().texts("k"),
-            link.keyOf(OLD),
-            claims.all(table, OLD),
-            WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList()),
+            from,
+            link.keyOf(row),
+            claims.all(table, row),
+            leaves,
             hasRows(link));
   }
 

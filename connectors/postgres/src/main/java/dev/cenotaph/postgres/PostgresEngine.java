@@ -62,7 +62,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   PostgresEngine(Database database, ErasureRecord record) throws IOException {
     this.database = database;
     link = database.patientLink("sweeper");
-    fences = database.link("fences");
+    fences = database.yieldingLink("fences");
     sweeps = new Sweeps(link, record);
     drain = new Drain(link, published::get, () -> outdateSnapshots(link));
   }

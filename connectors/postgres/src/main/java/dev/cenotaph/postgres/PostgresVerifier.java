@@ -42,7 +42,7 @@ final class PostgresVerifier implements Inspector {
     checks = database.patientLink("verifier");
     questions = database.link("previews");
     this.doctor = doctor;
-    surveyor = new Surveyor(database.link("survey"), doctor, unnameable, rules);
+    surveyor = new Surveyor(database.yieldingLink("survey"), doctor, unnameable, rules);
   }
 
   @Override

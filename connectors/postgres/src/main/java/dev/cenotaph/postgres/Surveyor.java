@@ -62,6 +62,7 @@ final class Surveyor {
     }
     link.transaction(
         sql -> {
+          sql.script(Database.INSISTS);
           if (!sql.texts(NOTE_TAKEN_IN).isEmpty()) {
             sql.run("SELECT cenotaph_private.find_undated()");
           }
@@ -83,7 +84,11 @@ final class Surveyor {
   /** Runs a query if the catalogue has changed. What it cannot yet do shows as a fault. */
   private List<String> follow(CatalogCache<List<String>> done, String query) {
     try {
-      return link.transaction(sql -> done.get(sql, same -> sql.texts(query)));
+      return link.transaction(
+          sql -> {
+            sql.script(Database.INSISTS);
+            return done.get(sql, same -> sql.texts(query));
+          });
     } catch (IOException e) {
       LOG.warn("Cannot yet follow a change to the tables: {}", e.getMessage());
       return List.of();

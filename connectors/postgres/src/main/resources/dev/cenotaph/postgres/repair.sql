@@ -39,6 +39,23 @@ BEGIN
     USING ERRCODE = 'CE002', HINT = 'Retrying is safe. It opens after "cenotaph postgres attach".';
 END $$;
 
+-- A second guard, for a server with no event trigger: a policy refuses writes while the trigger that
+-- judges them is off. The first function is worked out once for each plan, which a change to the
+-- table's triggers ends. The second looks again, since that plan's snapshot may have been old.
+CREATE OR REPLACE FUNCTION cenotaph_private.has_judge(relation regclass) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'zzz_cenotaph' AND tgenabled = 'A');
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass) RETURNS boolean LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('cenotaph.changing', true) = 'on' THEN true
+    WHEN (SELECT cenotaph_private.has_judge(oid) FROM pg_class WHERE oid = relation) THEN true
+    ELSE cenotaph_private.refuse_unfenced(relation) END;
+END $$;
+
 -- With no permissive policy, a query would find no rows instead of failing.
 CREATE OR REPLACE FUNCTION cenotaph_private.seal(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -88,9 +105,7 @@ DECLARE
   name name;
 BEGIN
   PERFORM cenotaph_private.unseal(damage.relation);
-  IF damage.unsecured OR damage.lacks_policy THEN
-    PERFORM cenotaph_private.secure(damage.relation, damage.id);
-  END IF;
+  PERFORM cenotaph_private.secure(damage.relation, damage.id);
   IF damage.lacks_trigger THEN
     -- A partition has its parent's triggers, which can only be turned off there.
     FOREACH name IN ARRAY damage.triggers LOOP

@@ -108,6 +108,21 @@ class AroundTheFenceTest extends AttachedBank {
   }
 
   @Test
+  void aColumnThatIsAddedToTheRuleIsClearedInRowsThatWereAnonymizedBefore() throws Exception {
+    add(
+        """
+        CREATE TABLE bills (id int PRIMARY KEY, customer text, mail text, phone text);
+        INSERT INTO bills VALUES (1, 'ann', 'a', 'of ann'), (2, 'bo', 'b', 'of bo'), (3, NULL, NULL, 'of nobody')""",
+        BILLS);
+    erase("ann");
+
+    add("", BILLS.replace("\"mail\"", "\"mail\", \"phone\""));
+
+    assertThat(sql(app, "SELECT phone FROM bills ORDER BY id"))
+        .containsExactly(null, "of bo", "of nobody");
+  }
+
+  @Test
   void aSubscriptionThatTheFenceWouldStopIsNamed() throws Exception {
     server.sql(
         "CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION p WITH (connect = false, slot_name = NONE)");

@@ -85,6 +85,19 @@ class OwnerlessRowsTest extends AttachedBank {
   }
 
   @Test
+  void orHasTruncated() throws Exception {
+    fence("kim", 2);
+
+    sql(app, "TRUNCATE people");
+
+    assertThat(sql(app, "TABLE letters")).contains("pat@x").doesNotContain("kim@x");
+    erase("pat");
+    erase("kim");
+    assertThat(server.sql("TABLE letters")).doesNotContain("pat@x", "kim@x");
+    assertThat(server.sql("SELECT street FROM homes WHERE street > ''")).isEmpty();
+  }
+
+  @Test
   void untilSomeoneElseTakesTheKey() throws Exception {
     sql(
         app,

@@ -3,10 +3,16 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 /** Each of these happens well within the lease of one minute, and nobody is told. */
@@ -96,7 +102,8 @@ class RestoreTest extends AttachedBank {
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
     String ours =
         "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^cenotaph'";
-    // One at a time, because locking them all can deadlock with whatever is reading two of them.
+    // One at a time, because on a stalled machine the agent may not give way before the deadlock
+    // check.
     for (String table : server.sql(ours)) {
       server.sql("TRUNCATE " + table + " CASCADE");
     }
@@ -108,6 +115,27 @@ class RestoreTest extends AttachedBank {
         .extracting(batch -> batch.getBootId() + "/" + batch.getRefusals(0).getSequence())
         .hasSize(2)
         .doesNotHaveDuplicates();
+  }
+
+  /** The server cancels the first of two deadlocked statements that has waited for so long. */
+  @Test
+  void theAgentGivesWayToATruncateOfItsTablesBeforeTheDeadlockCheck() throws Exception {
+    shipping = false;
+    ship();
+    Connection restorer = connect("postgres");
+    sql(restorer, "SET deadlock_timeout = '1min'; BEGIN; TRUNCATE cenotaph.refusal");
+
+    FutureTask<List<RefusalBatch>> read = new FutureTask<>(store::refusals);
+    new Thread(read).start();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .until(
+            () ->
+                read.isDone() || !server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+    sql(restorer, "TRUNCATE cenotaph.state");
+
+    assertThatThrownBy(read::get).hasMessageContaining("lock timeout");
   }
 
   @Test

@@ -56,6 +56,27 @@ class StaleWritersTest extends AttachedBank {
   }
 
   @Test
+  void noWriteIsTakenWhileTheJudgeIsDisabled() throws Exception {
+    add(
+        "CREATE TABLE letters (name text)",
+        """
+        {"name": "public.letters", "via": {"table": "public.accounts", "on": {"name": "name"}}}""");
+    erase("ann");
+    sql(
+        app,
+        "PREPARE write (text) AS INSERT INTO letters VALUES ($1); SET plan_cache_mode = force_generic_plan");
+    sql(app, "EXECUTE write ('name of bo')");
+
+    unwatched("ALTER TABLE letters DISABLE TRIGGER USER; ALTER TABLE notes DISABLE TRIGGER USER");
+
+    assertFails("CE002", app, "EXECUTE write ('name of ann')");
+    assertFails("CE002", app, "UPDATE notes SET customer = 'ann'");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    assertFails("CE001", app, "EXECUTE write ('name of ann')");
+    sql(app, "EXECUTE write ('name of bo')");
+  }
+
+  @Test
   void aRefusalNeedsNoSecondConnection() throws Exception {
     fence("ann", 2);
     fence("bo", 2);

@@ -1,0 +1,64 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.core.KnownBug.expectedToFail;
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The right behaviour, where the README's known issues say that it is lacking. */
+class OpenBugsTest extends AttachedBank {
+  @Test
+  void aSharedRowDoesNotShowItsErasedOwnerBeforeTheSweep() throws Exception {
+    add(
+        "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('ann', 'bo')",
+        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+    fence("ann", 2);
+    List<String> seen = sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
+
+    expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+  }
+
+  @Test
+  void aDroppedPolicyShowsNoErasedRowWithNoEventTrigger() throws Exception {
+    fence("ann", 2);
+    unwatched("DROP POLICY cenotaph_fence ON notes");
+    List<String> seen = sql(app, "SELECT body FROM notes");
+
+    expectedToFail("known-11", () -> assertThat(seen).doesNotContain("note on ann"));
+  }
+
+  @Test
+  void anUpdateOfAClosedDatabaseIsAudited() throws Exception {
+    store.engine().revoke();
+    assertFails("CE002", app, "UPDATE notes SET body = 'x' WHERE customer = 'bo'");
+    List<String> events = refusals();
+
+    expectedToFail("known-16", () -> assertThat(events).containsExactly("bo UNVERIFIED 1 1"));
+  }
+
+  @Test
+  void anOpenTransactionDelaysNobodyElsesErasure() throws Exception {
+    sql(app, "BEGIN; INSERT INTO notes VALUES ('bo', 'x')");
+    fence("ann", 2);
+    IOException delay = catchIOException(() -> sweep("ann", 100));
+
+    expectedToFail("known-20", () -> assertThat(delay).isNull());
+  }
+
+  @Test
+  void rowsWhoseParentsPartitionIsDroppedAreStillErased() throws Exception {
+    add(
+        "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",
+        """
+        {"name": "public.slips", "via": {"table": "public.payments", "on": {"payment": "id"}}}""");
+    server.sql("DROP TABLE payments_new");
+    erase("ann");
+    List<String> left = server.sql("TABLE slips");
+
+    expectedToFail("known-2", () -> assertThat(left).isEmpty());
+  }
+}
