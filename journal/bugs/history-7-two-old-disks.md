@@ -17,11 +17,13 @@ A takeover was content once both restarted members of a pair had shown their log
 The primary has the authority record its epoch and committed offset every second (`CommitMarks`). Each copy brings the record of its own last lead to
 a takeover, and no log that ranks lower may win.
 
-Two disks that are put back by less than that second still go unnoticed, for the reason in known-15.
+A tester of the core then showed that a clean stop recorded nothing (core2-6), so it now does.
+
+After a crash, two disks that are put back by less than that second still go unnoticed, for the reason in known-15.
 
 ## Test
 
-`StoppedShardTest.twoDisksThatArePutBackTogetherStopTheShard`, with the mutant `old-disks-win`. The tester's script passes.
+`StoppedShardTest.twoDisksThatArePutBackTogetherStopTheShard`, with the mutant `old-disks-win`, and `aPrimaryThatStopsCleanlyHasItsLastWriteRecorded`. The tester's script passes.
 
 ## Cost
 

@@ -153,6 +153,16 @@ class StoppedShardTest {
   }
 
   @Test
+  void aPrimaryThatStopsCleanlyHasItsLastWriteRecorded() throws Exception {
+    until(() -> first.record.log.map(mark -> mark.getOffset() == 5).orElse(false));
+    first.put("ann", 5, 6);
+
+    first.close();
+
+    assertThat(first.record.log.orElseThrow().getOffset()).isEqualTo(6);
+  }
+
+  @Test
   void aFollowersBackupHoldsEveryWriteThatWasConfirmedBefore() throws Exception {
     for (int rows = 5; rows < 10; rows++) {
       first.put("ann", rows, rows + 1);

@@ -1,8 +1,10 @@
 package dev.cenotaph.store.copies;
 
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.LogRegistry;
+import dev.cenotaph.store.replication.PrimaryLog;
 import dev.cenotaph.store.v1.Stance;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,7 @@ final class CommitMarks {
   private final LogRegistry registry;
   private final LogMark atStart;
   private final long intervalNanos;
+  private LogMark newest;
   private LogMark sent;
   private CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
   private long dueNanos;
@@ -23,6 +26,7 @@ final class CommitMarks {
     this.registry = registry;
     this.atStart = atStart;
     intervalNanos = interval.toNanos();
+    newest = atStart;
     sent = atStart;
     dueNanos = nowNanos;
   }
@@ -33,19 +37,34 @@ final class CommitMarks {
   }
 
   /** To be called often while the copy serves as the primary of several. */
-  void tick(WriteLog log, long nowNanos) {
-    if (nowNanos - dueNanos < 0
-        || !committed.isDone()
-        || log.committedOffset() == sent.getOffset()) {
-      return;
+  void note(WriteLog log, long nowNanos) {
+    if (log.committedOffset() != newest.getOffset()) {
+      newest =
+          LogMark.newBuilder()
+              .setEpochId(log.epochId())
+              .setEpoch(log.epochNumber())
+              .setOffset(log.committedOffset())
+              .build();
     }
-    sent =
-        LogMark.newBuilder()
-            .setEpochId(log.epochId())
-            .setEpoch(log.epochNumber())
-            .setOffset(log.committedOffset())
-            .build();
-    dueNanos = nowNanos + intervalNanos;
-    committed = registry.recordLog(sent);
+    if (nowNanos - dueNanos >= 0 && committed.isDone() && !newest.equals(sent)) {
+      dueNanos = nowNanos + intervalNanos;
+      committed = send();
+    }
+  }
+
+  /** Completes once all that was noted is on record, or the authority proves slow. */
+  CompletableFuture<Void> flush(Loop loop) {
+    committed = committed.thenComposeAsync(earlier -> send(), loop);
+    CompletableFuture<Void> done = committed.copy();
+    loop.schedule(PrimaryLog.LAST_MARK_PATIENCE, () -> done.complete(null));
+    return done;
+  }
+
+  private CompletableFuture<Void> send() {
+    if (newest.equals(sent)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    sent = newest;
+    return registry.recordLog(sent);
   }
 }

@@ -344,7 +344,9 @@ final class CopyRole implements Election.Owner {
   /** Completes once another copy has taken over, or none does so soon. It claims nothing again. */
   CompletableFuture<Void> leave() {
     leaving = true;
-    return term == null ? CompletableFuture.completedFuture(null) : term.stepDown();
+    return term == null
+        ? marks.flush(loop)
+        : term.stepDown().thenComposeAsync(left -> marks.flush(loop), loop);
   }
 
   void stop() {

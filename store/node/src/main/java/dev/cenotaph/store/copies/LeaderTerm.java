@@ -123,14 +123,18 @@ final class LeaderTerm {
     }
     now.passReads();
     review(now);
-    // A primary that is alone in the set keeps the record by itself.
-    if (serving && copy.state().getInSyncCount() > 1) {
-      keeper.context.marks().tick(keeper.log, loop.nanos());
-    }
+    noteCommitted();
     // It leads on until it is sealed, since the follower may be no better off.
     Fitness.HandOver handOver = Objects.requireNonNull(fitness).judge(copy.state());
     if (handOver != null) {
       handOver(handOver);
+    }
+  }
+
+  /** A primary that is alone in the set keeps the record by itself. */
+  private void noteCommitted() {
+    if (serving && copy.state().getInSyncCount() > 1) {
+      keeper.context.marks().note(keeper.log, loop.nanos());
     }
   }
 
@@ -188,7 +192,7 @@ final class LeaderTerm {
       leader.writer().close();
       handOverOnceSettled(leader, done);
     }
-    return done;
+    return done.thenRunAsync(this::noteCommitted, loop);
   }
 
   private void handOverOnceSettled(Leader now, CompletableFuture<Void> done) {
@@ -206,6 +210,7 @@ final class LeaderTerm {
   }
 
   void end() {
+    noteCommitted();
     serving = false;
     if (leader != null) {
       keeper.applier.resume(leader.resign());

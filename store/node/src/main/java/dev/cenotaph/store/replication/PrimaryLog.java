@@ -35,7 +35,8 @@ public final class PrimaryLog implements FeedSource, AutoCloseable {
   /** In a larger store the interval is this for each shard, which caps its marks at 20 a second. */
   private static final Duration MARK_INTERVAL_PER_SHARD = Duration.ofMillis(50);
 
-  private static final Duration LAST_MARK_PATIENCE = Duration.ofMillis(500);
+  /** How long a clean stop waits for its mark. */
+  public static final Duration LAST_MARK_PATIENCE = Duration.ofMillis(500);
 
   private enum Stage {
     ROLLING_FORWARD,
