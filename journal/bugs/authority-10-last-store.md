@@ -10,15 +10,15 @@ Both of two stores were retired at the same moment. Both calls got 200, and ever
 
 ## Cause
 
-The route checked before it sent the command. The checks between a primary and its replicas were alike.
+The route checked before it sent the command. The checks between a primary and its replicas were alike, and so was that of a write-off against the last copy in sync.
 
 ## Fix
 
-`RegistryRules` judges retirements and new replicas in the state machine. Commands of older formats replay unchecked, as they were first applied.
+`RegistryRules` judges retirements and new replicas in the state machine, and `CopyLedger` write-offs. Commands of older formats replay unchecked, as they were first applied.
 
 ## Test
 
-`RetirementTest`.
+`RetirementTest` and `ShardMapTest.twoWriteOffsAtOnceLeaveACopyInSync`.
 
 ## Cost
 

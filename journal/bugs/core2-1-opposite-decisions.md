@@ -18,8 +18,8 @@ remembered it.
 
 ## Fix
 
-Holds, lifts, cancellations and reopenings have the subject as their one target, and an erasure that makes no tombstone stamps it. A retirement is judged in the log,
-under an id that leaves out what its node knows of replicas. A node that objects to a call, as to a hold whose expiry has passed or a write-off of the last copy, logs the objection as the call's outcome.
+Holds, lifts, cancellations and reopenings have the subject as their one target, and an erasure that makes no tombstone stamps it. A new hold also overtakes an abandoned erasure. A retirement is judged in the log,
+under an id that leaves out what its node knows of replicas. A node that objects to a call, as to a hold whose expiry has passed, logs the objection as the call's outcome.
 
 The repeat of a token's creation is still a 409. The authority keeps only the token's hash, so it cannot give the first answer again, and a 201 without the token would mislead.
 
@@ -29,4 +29,4 @@ The repeat of a token's creation is still a 409. The authority keeps only the to
 
 ## Cost
 
-A repeated erasure writes a stamp for each subject. An erasure that makes the tombstone costs no more.
+A repeated erasure writes a stamp for each subject. Once any subject has been held or reopened, an erasure from a caller who has not seen that looks up a stamp for each subject.

@@ -26,12 +26,13 @@ import java.util.stream.IntStream;
  *
  * <p>All decisions about one subject share a target, since any can undo another. An erasure stamps
  * it too, unless it makes the tombstone, which no earlier call can undo. Erasures do not overtake
- * one another: only a reopening, a cancellation or a confirmation of the holds does.
+ * one another: only a reopening, a hold, a cancellation or a confirmation of the holds does.
  */
 final class CallLedger {
   private static final String CONFIRMATION = "confirmation";
   private static final String SUBJECT = "subject ";
   private static final String SPARED = "spared ";
+  private static final String ANY_SPARED = "any spared";
 
   private final FenceLog log;
   private final ControlLedger controls;
@@ -79,8 +80,8 @@ final class CallLedger {
           .mapToObj(i -> SUBJECT + change.getErase().getSubjects(i).getSubject())
           .toList();
     }
-    return change.hasReopen() || change.getControl().hasCancel()
-        ? List.of(target(change), SPARED + subjectOf(change))
+    return change.hasReopen() || change.getControl().hasCancel() || change.getControl().hasPlace()
+        ? List.of(target(change), SPARED + subjectOf(change), ANY_SPARED)
         : List.of(target(change));
   }
 
@@ -89,20 +90,21 @@ final class CallLedger {
     if (!change.hasErase()) {
       return stampedAfter(target(change), seen);
     }
+    // That saves a look-up for each subject of a batch.
+    boolean anySpared = stampedAfter(ANY_SPARED, seen);
     return stampedAfter(CONFIRMATION, seen)
-        || change.getErase().getSubjectsList().stream().anyMatch(one -> sparedAfter(one, seen));
+        || change.getErase().getSubjectsList().stream()
+            .filter(this::wouldAffect)
+            .map(SubjectChange::getSubject)
+            .anyMatch(
+                subject ->
+                    controls.holds().cancelledAfter(subject, seen)
+                        || (anySpared && stampedAfter(SPARED + subject, seen)));
   }
 
-  /** Whether the request would affect a subject that was reopened or let off after a revision. */
-  private boolean sparedAfter(SubjectChange change, long revision) {
-    String subject = change.getSubject();
-    long generation = log.generation(subject);
-    boolean everSpared =
-        generation > Generations.FIRST || controls.holds().cancelledAfter(subject, 0);
-    return !Generations.isTombstone(generation)
-        && EraseJudge.expects(change, generation)
-        && (controls.holds().cancelledAfter(subject, revision)
-            || (everSpared && stampedAfter(SPARED + subject, revision)));
+  private boolean wouldAffect(SubjectChange change) {
+    long generation = log.generation(change.getSubject());
+    return !Generations.isTombstone(generation) && EraseJudge.expects(change, generation);
   }
 
   private boolean stampedAfter(String target, long revision) {

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.SavedDisk;
 import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.state.v1.WrittenOff;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -53,7 +54,23 @@ record CopyLedger(
   }
 
   /** Why these copies, which are one node's, cannot be written off. */
-  static Optional<String> obstacle(StoreCopies copies, List<Member> members) {
+  static Optional<String> obstacle(
+      StoreCopies copies, List<Member> members, ShardBook shards, WriteOff order) {
+    return lastCopy(copies, members)
+        .or(() -> order.getSparesLastInSync() ? lastInSync(shards, members) : Optional.empty());
+  }
+
+  private static Optional<String> lastInSync(ShardBook shards, List<Member> members) {
+    return members.stream()
+        .filter(member -> ShardBook.holdsAlone(shards.state(member.id()), member.name()))
+        .findFirst()
+        .map(
+            last ->
+                "%s holds the last copy of shard %d that is in sync. Wait until another is, or start the node on a new disk"
+                    .formatted(last.name(), last.shard()));
+  }
+
+  private static Optional<String> lastCopy(StoreCopies copies, List<Member> members) {
     return members.stream()
         .filter(member -> copies.counted(member.shard()).equals(List.of(member)))
         .findFirst()
@@ -128,7 +145,7 @@ record CopyLedger(
     Member fresh = copies.all().get(copies.all().size() - 1);
     boolean returned =
         copies.all(place.shard()).stream().anyMatch(old -> isUnwiped(old, place, diskId));
-    if (!returned || obstacle(copies, List.of(fresh)).isPresent()) {
+    if (!returned || lastCopy(copies, List.of(fresh)).isPresent()) {
       return copies.store();
     }
     Registration.Builder store = copies.store().toBuilder();

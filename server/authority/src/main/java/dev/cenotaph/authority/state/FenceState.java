@@ -331,7 +331,7 @@ public final class FenceState {
       return conflict("No node in service is named " + order.getNode());
     }
     StoreCopies store = registry.copiesOf(members.get(0).store());
-    Optional<String> obstacle = CopyLedger.obstacle(store, members);
+    Optional<String> obstacle = CopyLedger.obstacle(store, members, shards.book(), order);
     if (obstacle.isPresent()) {
       return conflict(obstacle.get());
     }

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.state;
 
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.authority.state.v1.SavedShards;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,21 @@ public record ShardBook(ImmutableSortedMap<String, SavedShards> stores) {
   public static boolean inSync(ShardState state, String node) {
     return !state.getAnyPair()
         && state.getInSyncList().stream().anyMatch(member -> member.getNode().equals(node));
+  }
+
+  /** Copies that are registered but not in sync, as during a raise, may hold nothing. */
+  public static boolean holdsAlone(ShardState shard, String node) {
+    List<String> standing =
+        shard.getCopiesList().stream()
+            .filter(copy -> !copy.getWrittenOff())
+            .map(CopyPlace::getNode)
+            .toList();
+    return standing.size() > 1
+        && shard.getInSyncList().stream()
+            .map(CopyProcess::getNode)
+            .filter(standing::contains)
+            .toList()
+            .equals(List.of(node));
   }
 
   SavedShards entry(String store) {

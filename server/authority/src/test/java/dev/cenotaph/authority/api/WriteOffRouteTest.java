@@ -3,6 +3,7 @@ package dev.cenotaph.authority.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.Role;
@@ -93,14 +94,14 @@ class WriteOffRouteTest extends ApiTest {
     ShardState.Builder shard = ShardState.newBuilder();
     List.of("kv-0", "kv-1", "kv-2").forEach(node -> shard.addCopiesBuilder().setNode(node));
     shard.addInSyncBuilder().setNode("kv-0");
-    assertThat(WriteOffRoute.holdsAlone(shard.build(), "kv-0")).isTrue();
-    assertThat(WriteOffRoute.holdsAlone(shard.build(), "kv-1")).isFalse();
+    assertThat(ShardBook.holdsAlone(shard.build(), "kv-0")).isTrue();
+    assertThat(ShardBook.holdsAlone(shard.build(), "kv-1")).isFalse();
 
     shard.addInSyncBuilder().setNode("kv-1");
-    assertThat(WriteOffRoute.holdsAlone(shard.build(), "kv-0")).isFalse();
+    assertThat(ShardBook.holdsAlone(shard.build(), "kv-0")).isFalse();
 
     shard.getCopiesBuilder(1).setWrittenOff(true);
-    assertThat(WriteOffRoute.holdsAlone(shard.build(), "kv-0")).isTrue();
+    assertThat(ShardBook.holdsAlone(shard.build(), "kv-0")).isTrue();
   }
 
   private void confirm(String node) {

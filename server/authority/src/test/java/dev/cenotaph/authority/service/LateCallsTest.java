@@ -90,6 +90,15 @@ class LateCallsTest extends AuthorityFixture {
   }
 
   @Test
+  void anAbandonedErasureLeavesNoRequestUnderALaterHold() {
+    Requester gaveUp = givesUpThen(() -> control(place("a"), keyed("place")));
+
+    assertFails(eraseCall("a", gaveUp), UnavailableException.class);
+    control(Control.newBuilder().setLift(1), keyed("lift"));
+    assertThat(generation("a")).isEqualTo(1);
+  }
+
+  @Test
   void anAbandonedErasureUndoesNoReopening() {
     Requester gaveUp = givesUpThen(() -> reopen("a", erase("a")));
 

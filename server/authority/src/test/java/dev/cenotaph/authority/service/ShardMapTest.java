@@ -139,6 +139,21 @@ class ShardMapTest extends AuthorityFixture {
   }
 
   @Test
+  void twoWriteOffsAtOnceLeaveACopyInSync() {
+    lead(A, B);
+
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (String node : List.of("bank-0", "bank-1")) {
+      WriteOff.Builder order = WriteOff.newBuilder().setNode(node).setSparesLastInSync(true);
+      calls.add(authority.controls().change(Control.newBuilder().setWriteOff(order), "ann"));
+    }
+
+    witnessed(calls.get(0));
+    assertThat(calls.get(1)).isCompletedExceptionally();
+    assertThat(state().getCopies(1).getWrittenOff()).isFalse();
+  }
+
+  @Test
   void anIdleCopyIsToldOfAChangeAndABarrierCarriesItOnce() {
     List<BarrierReply> concerned = new ArrayList<>();
     List<BarrierReply> others = new ArrayList<>();
