@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,7 @@ public final class FenceLog implements AutoCloseable {
   private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
   private long indexed;
   private int syncedSegments;
+  private @Nullable UncheckedIOException failedSync;
   private volatile long noReopeningAfter;
   private volatile LogHead head;
 
@@ -57,6 +60,8 @@ public final class FenceLog implements AutoCloseable {
       LOG.warn(
           "Dropped {} torn or damaged bytes after entry {} of the fence log", dropped, indexed);
     }
+    // Only the last segment can hold what a failed sync left to the page cache.
+    last().file().rewrite(0, last().file().size());
     noReopeningAfter = indexed;
     head = head(indexed, last().hash());
   }
@@ -158,6 +163,7 @@ public final class FenceLog implements AutoCloseable {
         addToIndex(fences.get(i), batch.idHashes[i]);
       }
       if (last().count() == FenceSegment.CAPACITY) {
+        sync();
         last().seal(disk, fileName(segments.size() - 1));
         segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
       }
@@ -177,10 +183,21 @@ public final class FenceLog implements AutoCloseable {
     index.add(hash, ++indexed);
   }
 
-  /** Makes every entry appended so far durable. Any thread may call it. */
+  /**
+   * Makes every entry appended so far durable. Any thread may call it. Once it has failed it always
+   * does, because a second sync would pass over what the first dropped.
+   */
   public synchronized void sync() {
+    if (failedSync != null) {
+      throw failedSync;
+    }
     int count = segments.size();
-    segments.stream().limit(count).skip(syncedSegments).forEach(segment -> segment.file().sync());
+    try {
+      segments.stream().limit(count).skip(syncedSegments).forEach(s -> s.file().sync());
+    } catch (UncheckedIOException e) {
+      failedSync = e;
+      throw e;
+    }
     syncedSegments = count - 1;
   }
 
@@ -240,6 +257,11 @@ public final class FenceLog implements AutoCloseable {
         segments.add(new FenceSegment(segment.file(), hash));
       }
       if (!ended()) {
+        if (files.size() == first + i + 1 || files.get(first + i + 1).size() == 0) {
+          // It filled up, and its sync may be what stopped the last process.
+          segment.file().rewrite(0, segment.file().size());
+          segment.file().sync();
+        }
         segment.seal(disk, fileName(first + i));
       }
     }

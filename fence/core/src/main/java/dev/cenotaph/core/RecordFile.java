@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -148,15 +150,24 @@ public final class RecordFile implements AutoCloseable {
     file.close();
   }
 
-  /** Also syncs and marks what a killed process may have left to the page cache. */
+  /** Also syncs and marks what a killed process, or a failed sync, left to the page cache. */
   private void cutTornTail() {
     RecordScan scan = scan(file, file.size());
-    RecordScan.End end = Io.call(() -> scan.walk(start(), record -> true));
+    // The last record and the marks around it. All before them was synced before they were written.
+    AtomicLong unsure = new AtomicLong();
+    Predicate<ByteBuffer> measure =
+        record -> {
+          boolean mark = record.limit() == SYNC_MARK.length;
+          unsure.set(record.limit() + (mark ? unsure.get() : SYNC_MARK.length));
+          return true;
+        };
+    RecordScan.End end = Io.call(() -> scan.walk(start(), measure));
     while (end.damaged()) {
       long gap = end.position();
-      end = Io.call(() -> scan.walk(scan.recordAfter(gap), record -> true));
+      end = Io.call(() -> scan.walk(scan.recordAfter(gap), measure));
     }
     torn = end.position() < file.size();
+    file.rewrite(Math.max(0, end.position() - unsure.get()), end.position());
     cutTo(end.position());
     try {
       sync();

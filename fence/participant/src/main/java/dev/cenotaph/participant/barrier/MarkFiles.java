@@ -43,7 +43,8 @@ final class MarkFiles {
   /** A file that is torn or damaged holds no mark, and the other one has the mark before it. */
   private Mark read(int number) throws IOException {
     try (Disk.File file = open(number)) {
-      // The last process may have died between its write and its sync.
+      // The last process's sync may have failed, or never begun.
+      file.rewrite(0, file.size());
       file.sync();
       byte[] record = RecordFile.readOne(file, FORMAT, VERSION);
       return record == null ? Mark.getDefaultInstance() : Mark.parseFrom(record);

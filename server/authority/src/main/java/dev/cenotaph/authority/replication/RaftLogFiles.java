@@ -1,15 +1,15 @@
 package dev.cenotaph.authority.replication;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -74,8 +74,9 @@ record RaftLogFiles(Path groupFolder) {
 
   /**
    * Leaves a log that Ratis can start on. It would refuse a torn last entry, and take for synced
-   * what a killed process had only written. It would also keep an open segment that ends before the
-   * snapshot, stand for election on that, and fail at the gap with every append.
+   * what a killed process or a failed sync had left in the page cache. It would also keep an open
+   * segment that ends before the snapshot, stand for election on that, and fail at the gap with
+   * every append.
    *
    * <p>A damaged open segment is cut as a torn one is, after a copy has been set aside. The disk is
    * then merely old, as the start-up gate assumes of every disk, so the member fetches the rest.
@@ -103,8 +104,11 @@ record RaftLogFiles(Path groupFolder) {
         Files.delete(segment.getPath());
       }
     } else {
-      try (FileChannel file = FileChannel.open(open.getPath(), WRITE)) {
-        file.truncate(endOf(entries)).force(true);
+      Disk folder = new FolderDisk(open.getPath().resolveSibling(""));
+      try (Disk.File file = folder.open(open.getPath().toFile().getName())) {
+        file.truncate(endOf(entries));
+        file.rewrite(0, file.size());
+        file.sync();
       }
     }
     DurableFiles.sync(open.getPath().resolveSibling(""));

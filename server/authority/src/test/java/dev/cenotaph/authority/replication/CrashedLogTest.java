@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Random;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -108,6 +109,26 @@ class CrashedLogTest {
       cluster.commit(leader, "last");
 
       assertThat(cluster.read(member)).hasSize(22).isEqualTo(cluster.read(leader));
+    }
+  }
+
+  /** A sync alone would pass over the pages that an earlier one failed to write. */
+  @Test
+  void aWholeLogIsWrittenAgainBeforeItIsTrusted() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      cluster.read(1);
+      cluster.stop(1);
+      RaftLogFiles files = new RaftLogFiles(cluster.disk(1).resolve("raft/fence"));
+      files.mend(LogPosition.NONE);
+      Path open = Iterables.getLast(files.list()).getPath();
+      byte[] whole = Files.readAllBytes(open);
+      Files.setLastModifiedTime(open, FileTime.fromMillis(0));
+
+      files.mend(LogPosition.NONE);
+
+      assertThat(open).hasBinaryContent(whole);
+      assertThat(Files.getLastModifiedTime(open).toMillis()).isPositive();
     }
   }
 
