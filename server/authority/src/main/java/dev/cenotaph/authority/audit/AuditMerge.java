@@ -3,6 +3,7 @@ package dev.cenotaph.authority.audit;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.audit.v1.StoredAction;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.util.ArrayList;
@@ -44,6 +45,18 @@ public record AuditMerge(AuditState into, AuditState from) {
           .addAllActions(
               from.notes().actions("", after, PAGE).values().stream().filter(wanted).toList());
       into.apply(AuditCommands.encode(note.build()));
+    }
+  }
+
+  /** Their public halves alone, so a new key must follow. */
+  public void keys() {
+    for (SigningKey key : from.notes().keys()) {
+      List<SigningKey> known = into.notes().keys();
+      if (known.stream().noneMatch(own -> own.getPublicKey().equals(key.getPublicKey()))) {
+        Note.Builder note = Note.newBuilder();
+        note.getKeyBuilder().setKey(key.toBuilder().clearPrivateKey().setNumber(known.size() + 1L));
+        into.apply(AuditCommands.encode(note.build()));
+      }
     }
   }
 

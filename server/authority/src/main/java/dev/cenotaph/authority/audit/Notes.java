@@ -110,7 +110,9 @@ public final class Notes {
 
   private void add(NewKey change) {
     if (change.getKey().getNumber() == keys.count() + 1) {
-      add(change.getAction());
+      if (change.hasAction()) {
+        add(change.getAction());
+      }
       Optional<SigningKey> replaced = keys.last();
       keys.append(change.getKey());
       replaced.ifPresent(

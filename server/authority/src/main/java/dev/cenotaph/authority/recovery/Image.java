@@ -181,6 +181,9 @@ final class Image implements Chain, Closeable {
     boolean replaced =
         other.era() == era() && other.auditEnd.term() < auditEnd.term() && !other.isBackup();
     merge.actions(action -> !(replaced && action.getType().startsWith("key_")));
+    if (!replaced) {
+      merge.keys();
+    }
     if (sameFences) {
       merge.acknowledgements();
     }

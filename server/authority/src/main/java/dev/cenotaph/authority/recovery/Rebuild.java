@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparing;
+import static java.util.function.BinaryOperator.maxBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -12,10 +13,12 @@ import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.WriteOff;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -140,10 +143,16 @@ final class Rebuild {
   Image mergeAuditTrails() {
     List<Image> candidates = new ArrayList<>(List.of(state));
     histories.images().stream().filter(this::followed).forEach(candidates::add);
+    Comparator<Image> sound = comparing(image -> image.signedWhatIsIn(state));
+    Map<Long, Image> bestOfEra = new TreeMap<>();
+    for (Image image : candidates) {
+      bestOfEra.merge(image.era(), image, maxBy(sound.thenComparing(Image::auditEnd)));
+    }
+    // A recovery that is being redone has the highest indexes, and has signed next to nothing.
     Image audit =
         Collections.max(
-            candidates,
-            comparing((Image image) -> image.signedWhatIsIn(state)).thenComparing(Image::auditEnd));
+            bestOfEra.values(),
+            sound.thenComparingLong(image -> image.trail().notes().lastCheckpoint().getNumber()));
     for (Image other : histories.images()) {
       if (!other.equals(audit)) {
         audit.takeAuditTrail(other, followed(other));

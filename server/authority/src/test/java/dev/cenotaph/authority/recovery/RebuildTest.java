@@ -81,6 +81,19 @@ class RebuildTest {
   }
 
   @Test
+  void itAlsoKeepsThatBackupsTrailInItsOrderAndEverySourcesKeys() throws IOException {
+    Result first = found.backup(now.copy()).recover();
+    first.audit().replaceKey("olga");
+    found.disk("a", first).backup(now.refuse("bo"));
+    found.images.get(1).replaceKey("olga");
+
+    Result second = found.recover();
+
+    assertThat(second.audit().name()).isEqualTo("backup");
+    assertThat(second.audit().trail().notes().keys()).hasSize(2);
+  }
+
+  @Test
   void disksThatWerePutBackAndStartedDoNotOutrankTheBackup() throws IOException {
     Timeline putBack = now.copy().elect();
     now.hold("ann");
