@@ -26,3 +26,8 @@ configuration. A store's list says only which nodes joined later. No token is ta
 ## Cost
 
 None.
+
+## What failed
+
+The first fix passed the script for a raise and failed it for a replica. A replica's token must also name its primary, which the
+configuration's grant does not.

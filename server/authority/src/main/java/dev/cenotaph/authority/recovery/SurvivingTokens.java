@@ -106,8 +106,20 @@ final class SurvivingTokens {
     listed.forEach(token -> names.add(token.getName()));
     List<String> newcomers = newcomers();
     Stream<Token> nodes =
-        configured.stream().filter(t -> is(Role.NODE, t) && newcomers.contains(t.getName()));
+        configured.stream()
+            .filter(t -> is(Role.NODE, t) && newcomers.contains(t.getName()))
+            .map(this::withPrimary);
     return Stream.concat(issued.stream(), nodes).filter(t -> names.add(t.getName())).toList();
+  }
+
+  /** A replica's token names the store whose log it may read. */
+  private Token withPrimary(Token node) {
+    Token.Builder token = node.toBuilder().clearStores();
+    config.cluster().stores().stream()
+        .filter(store -> store.name().equals(StoreSpec.storeOfNode(node.getName())))
+        .flatMap(store -> Stream.ofNullable(store.primary()))
+        .forEach(token::addStores);
+    return token.build();
   }
 
   /** Such a node also knows the other's address only from the state. */

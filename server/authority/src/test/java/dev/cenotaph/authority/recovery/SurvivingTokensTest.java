@@ -55,7 +55,9 @@ class SurvivingTokensTest {
     ClusterMap map =
         new ClusterMap(
             Timeline.CLUSTER,
-            List.of(new StoreSpec("notes", StoreKind.KEY_VALUE, 1, null)),
+            List.of(
+                new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null),
+                new StoreSpec("notes", StoreKind.KEY_VALUE, 1, "ledger")),
             List.of(
                 new NodeSpec("authority-0", null, 0, "", "a:1", List.of(), dir.toString(), ""),
                 new NodeSpec("notes-0", "notes", 0, "", "notes-host:1", List.of(), "", "")));
@@ -91,7 +93,8 @@ class SurvivingTokensTest {
     new SurvivingTokens(config, found.images, storeWith(madeUp)).mergeInto(state);
 
     SavedControls saved = state.view().controls().saved();
-    assertThat(saved.getTokenList().getTokensList()).containsExactly(NOTES.toMessage());
+    assertThat(saved.getTokenList().getTokensList())
+        .containsExactly(NOTES.toMessage().toBuilder().addStores("ledger").build());
     assertThat(saved.getNewcomersOrThrow("notes")).contains("notes-host:1");
   }
 
