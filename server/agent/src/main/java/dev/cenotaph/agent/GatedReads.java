@@ -11,7 +11,6 @@ import dev.cenotaph.participant.Mirror;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.StoreFaultException;
-import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.StoreFaults;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -43,6 +43,7 @@ final class GatedReads implements Closeable {
 
   private final Identity identity;
   private final Supplier<AgentIncarnation> incarnation;
+  private final SharedCounts counts = new SharedCounts();
   private final ExecutorService readers =
       Executors.newFixedThreadPool(
           THREADS, new ThreadFactoryBuilder().setNameFormat("read-%d").setDaemon(true).build());
@@ -90,23 +91,26 @@ final class GatedReads implements Closeable {
 
   /** From the verifier, beneath the read filter. */
   CompletableFuture<Long> count(String subject) {
-    List<Target> all = List.of(new Target(subject, Long.MAX_VALUE));
-    return read(subject, (now, filter) -> now.store().verifier().count(all)[0]);
+    return gated(subject, (now, filter) -> counts.count(now, subject));
   }
 
   CompletableFuture<CountReply> preview(String subject) {
-    List<Target> all = List.of(new Target(subject, Long.MAX_VALUE));
-    return read(
+    return gated(
         subject,
-        (now, filter) -> {
-          ExternalStore store = now.store();
-          CountReply.Builder reply =
-              CountReply.newBuilder().setRows(store.verifier().count(all)[0]);
-          if (store.verifier() instanceof Inspector inspector) {
-            reply.setPreview(inspector.preview(subject)).addAllFaults(faults(store));
-          }
-          return reply.build();
-        });
+        (now, filter) ->
+            counts
+                .count(now, subject)
+                .thenApplyAsync(
+                    rows -> Io.call(() -> preview(now.store(), subject, rows)), readers));
+  }
+
+  private static CountReply preview(ExternalStore store, String subject, long rows)
+      throws IOException {
+    CountReply.Builder reply = CountReply.newBuilder().setRows(rows);
+    if (store.verifier() instanceof Inspector inspector) {
+      reply.setPreview(inspector.preview(subject)).addAllFaults(faults(store));
+    }
+    return reply.build();
   }
 
   private static List<StoreFault> faults(ExternalStore store) throws IOException {
@@ -132,15 +136,16 @@ final class GatedReads implements Closeable {
   }
 
   private <T> CompletableFuture<T> read(String subject, Read<T> read) {
+    return gated(
+        subject,
+        (now, filter) ->
+            CompletableFuture.supplyAsync(() -> Io.call(() -> read.from(now, filter)), readers));
+  }
+
+  private <T> CompletableFuture<T> gated(
+      String subject, BiFunction<AgentIncarnation, ReadFilter, CompletableFuture<T>> work) {
     checkArgument(identity.owns(Ids.subject(subject)), "Another shard owns this subject");
-    return inSession(
-        now ->
-            now.participant()
-                .gate()
-                .read(
-                    filter ->
-                        CompletableFuture.supplyAsync(
-                            () -> Io.call(() -> read.from(now, filter)), readers)));
+    return inSession(now -> now.participant().gate().read(filter -> work.apply(now, filter)));
   }
 
   private <T> CompletableFuture<T> inSession(
@@ -153,5 +158,6 @@ final class GatedReads implements Closeable {
   @Override
   public void close() {
     readers.shutdownNow();
+    counts.close();
   }
 }
