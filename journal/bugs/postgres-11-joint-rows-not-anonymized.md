@@ -28,4 +28,5 @@ Such a table gains `cenotaph_since`.
 
 ## What failed
 
-Nothing that was recorded.
+The first fix took only the claims of rows that still stood. A parent with stamps has its claim from the recorded key instead, so its children were
+missed. Seed 200 of `RandomSchemaTest` found that, and now always runs.

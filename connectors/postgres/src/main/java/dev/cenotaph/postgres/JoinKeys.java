@@ -38,7 +38,7 @@ final class JoinKeys {
   /** A kept row still has a key that has passed on, and does not make it a shared one. */
   private static final String SHARERS =
       """
-      SELECT * FROM (%s) c WHERE c.subject = w.subject AND c.standing AND NOT (%s) AND NOT EXISTS (
+      SELECT * FROM (%s) c WHERE c.subject = w.subject AND NOT (%s) AND NOT EXISTS (
         SELECT FROM cenotaph.key r WHERE %s AND r.subject = c.subject AND r.generation = c.generation AND r.position > 0)""";
 
   /** The keys that erased subjects had left are recorded by now, or are someone else's. */

@@ -49,8 +49,11 @@ class RandomSchemaTest extends AttachedBank {
 
   private static final int MOST_BATCHES = 500;
 
-  /** An anonymized row stayed hidden by the claim of an owner who had been erased earlier. */
-  private static final long[] ONCE_FAILED = {39, 53};
+  /**
+   * By the first two, an anonymized row stayed hidden by the claim of an owner who had been erased
+   * earlier. By the third, rows under a shared parent that has stamps were not anonymized.
+   */
+  private static final long[] ONCE_FAILED = {39, 53, 200};
 
   private static final int NEWCOMER = RandomSchema.SUBJECTS + 1;
 
