@@ -25,6 +25,9 @@ One that is restored while the primary is down, and is then left out of the repa
 `DamagedSourceTest`, `RecoveryTest.restoreKeepsDataThatADamagedBackupWouldReplace` and each engine's `aSnapshotWithADamagedFileOfRowsFailsItsCheck`,
 with the mutant `damaged-backup-replaces-data`.
 
+The tester's scripts pass, except the repair's variant, which waits for a repair with no `--from` to succeed. A copy of it that expects the refusal and then
+names the primary passes.
+
 ## Cost
 
 One more read of the whole backup, unless a rebuilt copy was empty. Time not measured.
