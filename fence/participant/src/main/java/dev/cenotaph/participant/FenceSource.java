@@ -1,8 +1,11 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,11 @@ public interface FenceSource {
   /** As {@link MirroredEngine#listInstalled}. */
   default CompletableFuture<MirrorPage> listMirrored(String cursor) {
     return CompletableFuture.failedFuture(new IOException("the store is not open"));
+  }
+
+  /** The mark that a copy which is not running would give. */
+  static Mark savedMark(Disk spool, Identity copy) throws IOException {
+    return Witness.savedIn(spool, copy);
   }
 
   /** The part of a reply that the fence log alone gives. */

@@ -5,7 +5,6 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.FenceSource;
 import dev.cenotaph.participant.Identity;
-import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import java.nio.file.Path;
@@ -71,7 +70,7 @@ final class AgentFences implements FenceSource {
     }
     return FenceSource.page(atRest, after, limit)
         .setFrom(identity.incarnation())
-        .setMark(Io.call(() -> Witness.savedIn(new FolderDisk(spoolFolder), identity)))
+        .setMark(Io.call(() -> FenceSource.savedMark(new FolderDisk(spoolFolder), identity)))
         .build();
   }
 
