@@ -280,7 +280,7 @@ paths:
         "200":
           description: Done
           content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}, text/html: {}}
-        "409": {$ref: "#/components/responses/Problem", description: It is partial}
+        "409": {$ref: "#/components/responses/Problem", description: "It is partial, or is a request that has not started"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/subjects/{subject}:
     get:
@@ -1263,7 +1263,7 @@ components:
     CallKey:
       name: Idempotency-Key
       in: header
-      description: "The same in every sending of one request, to any authority node. The request then takes effect at most once, and each sending gets the first one's outcome. With another request or token it names another call."
+      description: "The same in every sending of one request, to any authority node. The request then takes effect at most once, and each sending gets the first one's outcome, except that a new token is shown only once. With another request or token it names another call."
       schema: {type: string, pattern: "^[!-~]{1,128}$"}
     Shard:
       name: shard

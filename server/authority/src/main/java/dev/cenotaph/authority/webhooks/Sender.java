@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.webhooks;
 
+import java.util.Optional;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -84,6 +87,19 @@ final class Sender {
     return "v1," + Base64.getEncoder().encodeToString(mac);
   }
 
+  /** The header has seconds or a date. Empty if it has neither. */
+  static Optional<Duration> retryAfter(String header, Instant now) {
+    if (header.matches("[0-9]{1,9}")) {
+      return Optional.of(Duration.ofSeconds(Long.parseLong(header)));
+    }
+    try {
+      Instant until = DateTimeFormatter.RFC_1123_DATE_TIME.parse(header, Instant::from);
+      return Optional.of(Comparators.max(Duration.between(now, until), Duration.ZERO));
+    } catch (DateTimeParseException e) {
+      return Optional.empty();
+    }
+  }
+
   private static Result judge(HttpResponse<Void> response) {
     int status = response.statusCode();
     if (status / 100 == 2) {
@@ -93,8 +109,7 @@ final class Sender {
         response
             .headers()
             .firstValue("retry-after")
-            .filter(seconds -> seconds.matches("[0-9]{1,9}"))
-            .map(seconds -> Duration.ofSeconds(Long.parseLong(seconds)))
+            .flatMap(header -> retryAfter(header, Instant.now()))
             .orElse(OVERLOADED.contains(status) ? OVERLOADED_REST : Duration.ZERO);
     return new Result("Status " + status, Comparators.min(rest, LONGEST_REST), status == GONE);
   }
