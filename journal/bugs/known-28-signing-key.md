@@ -27,3 +27,7 @@ old certificates valid. Deleting the key's block rejects both.
 ## Cost
 
 A backup compacts the files of the audit table that span the keys. A key file has a line of text before each older block. A key that an earlier release replaced has no time until the next rotation.
+
+## What failed
+
+The first version took the time from the rotation's audit event, so old logs replayed to another key file. `KeptFolderTest` showed it. The time is now a field of the command.

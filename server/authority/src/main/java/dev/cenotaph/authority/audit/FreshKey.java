@@ -24,7 +24,11 @@ public record FreshKey(Note note) {
             .setPrivateKey(ByteString.copyFrom(fresh.privateKey()));
     return new FreshKey(
         Note.newBuilder()
-            .setKey(NewKey.newBuilder().setKey(key).setAction(action.message()))
+            .setKey(
+                NewKey.newBuilder()
+                    .setKey(key)
+                    .setAction(action.message())
+                    .setReplacesAtMs(action.message().getAtMs()))
             .build());
   }
 

@@ -121,7 +121,7 @@ public final class Notes {
                   old.getNumber(),
                   old.toBuilder()
                       .clearPrivateKey()
-                      .setReplacedAtMs(change.getAction().getAtMs())
+                      .setReplacedAtMs(change.getReplacesAtMs())
                       .build()));
     }
   }

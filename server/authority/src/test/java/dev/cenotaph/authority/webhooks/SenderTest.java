@@ -12,7 +12,8 @@ class SenderTest {
   @Test
   void retryAfterIsSecondsOrADate() {
     assertThat(Sender.retryAfter("90", NOW)).contains(Duration.ofSeconds(90));
-    assertThat(Sender.retryAfter("Tue, 05 Jan 2027 09:32:00 GMT", NOW)).contains(Duration.ofMinutes(2));
+    assertThat(Sender.retryAfter("Tue, 05 Jan 2027 09:32:00 GMT", NOW))
+        .contains(Duration.ofMinutes(2));
     assertThat(Sender.retryAfter("Tue, 05 Jan 2027 09:00:00 GMT", NOW)).contains(Duration.ZERO);
     assertThat(Sender.retryAfter("soon", NOW)).isEmpty();
   }
