@@ -4,6 +4,8 @@ Each file records one design decision: the problem, the options that were tried,
 describes the code as it was then, so some classes and folders have since been renamed. The [manual](../README.md#manual)
 describes the product as it is.
 
+[bugs/](bugs/) has a file for each bug that testers found after release 0.2.0: how it showed, its cause, its fix and what failed.
+
 ## The fence
 
 - [How a store learns of a tombstone in time](barrier.md)

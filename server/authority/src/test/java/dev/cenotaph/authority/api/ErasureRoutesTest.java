@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.authority.api.ApiFixture.Answer;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Role;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,14 @@ class ErasureRoutesTest extends ApiTest {
       assertThat(api.get("/v1/erasures/" + id).status()).as(id).isEqualTo(404);
     }
     assertThat(api.items("/v1/erasures?limit=10")).isEmpty();
+  }
+
+  @Test
+  void anIdThatAnExternalStoreMayHoldCanBeErased() throws Exception {
+    assertThat(api.post("/v1/erasures", "{'subject': 'zoe@example.test'}").status()).isEqualTo(202);
+    Answer answer = api.post("/v1/erasures", "{'subject': 'zo\\u00eb@example.test'}");
+
+    KnownBug.expectedToFail("known-30", () -> assertThat(answer.status()).isEqualTo(202));
   }
 
   @Test

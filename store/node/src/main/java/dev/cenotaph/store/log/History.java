@@ -15,8 +15,11 @@ import java.util.List;
  * @param logId ties the segment files to this history
  */
 record History(int format, long logId, List<Epoch> epochs) {
-  /** Format 1 had no epoch numbers, joined frames or records of senders. */
-  static final int FORMAT = 2;
+  /**
+   * Format 1 had no epoch numbers, joined frames or records of senders. Format 2 hashed an
+   * idempotency key without its write.
+   */
+  static final int FORMAT = 3;
 
   private static final int OLDEST_FORMAT = 1;
   static final String FILE = "history.json";
@@ -29,7 +32,7 @@ record History(int format, long logId, List<Epoch> epochs) {
   record Epoch(long id, long after, long number) {}
 
   History {
-    Formats.check(format == OLDEST_FORMAT ? FORMAT : format, FORMAT);
+    Formats.check(format >= OLDEST_FORMAT && format < FORMAT ? FORMAT : format, FORMAT);
     checkArgument(epochs != null && !epochs.isEmpty(), "a history needs an epoch");
   }
 
