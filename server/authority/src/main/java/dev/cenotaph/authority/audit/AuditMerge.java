@@ -5,6 +5,7 @@ import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +55,13 @@ public record AuditMerge(AuditState into, AuditState from) {
       List<SigningKey> known = into.notes().keys();
       if (known.stream().noneMatch(own -> own.getPublicKey().equals(key.getPublicKey()))) {
         Note.Builder note = Note.newBuilder();
-        note.getKeyBuilder().setKey(key.toBuilder().clearPrivateKey().setNumber(known.size() + 1L));
+        Action action =
+            Action.of("key_recovered", "recovery")
+                .with("key_id", KeyRing.idOf(key.getPublicKey().toByteArray()));
+        note.getKeyBuilder()
+            .setAction(action.message())
+            .setReplacesAtMs(action.message().getAtMs())
+            .setKey(key.toBuilder().clearPrivateKey().setNumber(known.size() + 1L));
         into.apply(AuditCommands.encode(note.build()));
       }
     }

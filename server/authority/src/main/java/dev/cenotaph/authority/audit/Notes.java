@@ -110,9 +110,7 @@ public final class Notes {
 
   private void add(NewKey change) {
     if (change.getKey().getNumber() == keys.count() + 1) {
-      if (change.hasAction()) {
-        add(change.getAction());
-      }
+      add(change.getAction());
       Optional<SigningKey> replaced = keys.last();
       keys.append(change.getKey());
       replaced.ifPresent(
@@ -121,7 +119,12 @@ public final class Notes {
                   old.getNumber(),
                   old.toBuilder()
                       .clearPrivateKey()
-                      .setReplacedAtMs(change.getReplacesAtMs())
+                      .setReplacedAtMs(
+                          // One that a recovery took from another trail may have been replaced
+                          // there.
+                          old.getReplacedAtMs() == 0
+                              ? change.getReplacesAtMs()
+                              : old.getReplacedAtMs())
                       .build()));
     }
   }

@@ -12,6 +12,7 @@ import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Salvage;
+import dev.cenotaph.protocol.Generations;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * Brings together the holds and held requests of histories that have forked. Where they disagree,
  * the subject is not erased: a hold stands if any has it in force, and a request does not if any
- * has cancelled it. Only a tombstone in the fence log that is followed ends a hold.
+ * has cancelled it. A hold ends only if the merged log leaves its subject erased, or if a history
+ * ended it and then erased them.
  */
 final class HoldMerge {
   /** A hold in force, or a request that waits, protects or is aimed at one generation. */
@@ -77,9 +79,34 @@ final class HoldMerge {
     }
   }
 
-  /** Whether any history has a hold in force on this generation of a subject. */
+  /** Whether any history has a hold in force that this generation of a subject falls under. */
   boolean protects(String subject, long generation) {
-    return inForce.get(subject).stream().anyMatch(hold -> hold.generation == generation);
+    return !Generations.isTombstone(generation)
+        && inForce.get(subject).stream()
+            .anyMatch(
+                hold ->
+                    hold.generation == generation
+                        || (hold.generation < generation && endedIn(hold).isEmpty()));
+  }
+
+  /**
+   * The erasure that has ended the holds and the request on a generation. If the subject has been
+   * reopened, that erasure may be from an earlier history than they are, and then it has not.
+   */
+  private Optional<Long> overtaken(String subject, long generation) {
+    boolean ended =
+        state.view().subject(subject).getErased()
+            || inForce.get(subject).stream()
+                .filter(hold -> hold.generation == generation)
+                .allMatch(hold -> endedIn(hold).isPresent());
+    return tombstone(state.view(), subject, generation).filter(position -> ended);
+  }
+
+  private Optional<String> endedIn(Found<Hold> hold) {
+    return Stream.concat(others.stream(), Stream.of(state))
+        .filter(image -> !image.equals(hold.in) && hasEnded(image, hold.record))
+        .map(Image::name)
+        .findFirst();
   }
 
   /**
@@ -108,8 +135,8 @@ final class HoldMerge {
 
   /** For once the state has all its fences, and has begun the new era. */
   void salvage() {
-    salvageHolds();
-    salvageRequests();
+    // Both are judged before either is applied.
+    List.of(salvageHolds(), salvageRequests()).forEach(state::salvage);
   }
 
   /** Has an erasure that a hold kept out of the log wait for that hold. */
@@ -145,10 +172,16 @@ final class HoldMerge {
     defer(subject, asked);
   }
 
-  private void salvageHolds() {
+  private Salvage.Builder salvageHolds() {
     Set<Identity> known = holds(state).map(Identity::of).collect(toSet());
     Set<Identity> active = new HashSet<>();
     Salvage.Builder found = Salvage.newBuilder();
+    for (Found<Hold> hold : inForce.values()) {
+      String subject = hold.record.getSubject();
+      if (hold.in.equals(state)) {
+        overtaken(subject, hold.generation).ifPresent(at -> found.putOvertaken(subject, at));
+      }
+    }
     // The state's own come first for each subject.
     inForce.values().stream()
         .filter(hold -> active.add(Identity.of(hold.record)))
@@ -158,27 +191,28 @@ final class HoldMerge {
         .filter(hold -> known.add(Identity.of(hold)))
         .map(hold -> hold.toBuilder().clearStartedErasure())
         .forEach(found::addHolds);
-    state.salvage(found);
+    return found;
   }
 
   private void keep(Found<Hold> found, boolean isNew, Salvage.Builder salvage) {
     Hold hold = found.record;
     String which =
         "%s's hold %d on %s".formatted(found.in.name(), hold.getNumber(), hold.getSubject());
-    Optional<String> endedIn =
-        Stream.concat(others.stream(), Stream.of(state))
-            .filter(image -> !image.equals(found.in) && hasEnded(image, hold))
-            .map(Image::name)
-            .findFirst();
-    if (generation(state.view(), hold.getSubject()) > found.generation) {
-      notes.add(which + " has ended, because the subject has been erased since.");
+    Optional<String> endedIn = endedIn(found);
+    if (overtaken(hold.getSubject(), found.generation).isPresent()) {
+      notes.add(which + " has ended, because another source has the subject's erasure.");
       if (isNew) {
         salvage.addHolds(
             hold.toBuilder().setEndedBy(Merge.UNKNOWN).setEndedAtMs(System.currentTimeMillis()));
       }
       return;
     }
-    if (endedIn.isPresent()) {
+    if (generation(state.view(), hold.getSubject()) > found.generation) {
+      notes.add(
+          which
+              + " is in force, though another source erased and reopened the subject. If that came"
+              + " later, cancel any request that waits, and then lift the hold.");
+    } else if (endedIn.isPresent()) {
       notes.add("%s is in force, though it had ended in %s.".formatted(which, endedIn.get()));
     } else if (isNew) {
       notes.add(which + " is in force again.");
@@ -188,7 +222,7 @@ final class HoldMerge {
     }
   }
 
-  private void salvageRequests() {
+  private Salvage.Builder salvageRequests() {
     Set<Identity> known = requests(state).map(Identity::of).collect(toSet());
     Salvage.Builder found = Salvage.newBuilder();
     Set<String> waitedFor = new HashSet<>();
@@ -196,7 +230,7 @@ final class HoldMerge {
       HeldRequest request = each.record;
       String subject = request.getSubject();
       boolean own = each.in.equals(state);
-      Optional<Long> started = tombstone(state.view(), subject, each.generation);
+      Optional<Long> started = overtaken(subject, each.generation);
       Optional<HeldRequest> withdrawn = withdrawn(request);
       if (own ? started.isPresent() : !known.add(Identity.of(request))) {
         continue;
@@ -218,7 +252,7 @@ final class HoldMerge {
     cancelled.values().stream()
         .filter(request -> known.add(Identity.of(request)))
         .forEach(found::addRequests);
-    state.salvage(found);
+    return found;
   }
 
   /** The request as cancelled, if any history cancelled it, or a later one for its subject. */

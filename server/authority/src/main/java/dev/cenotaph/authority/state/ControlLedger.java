@@ -145,12 +145,9 @@ final class ControlLedger {
     long position = host.log.position() - fences.size();
     indexTicket(intent, position + 1, host.log.position());
     for (Fence fence : fences) {
-      position++;
       if (!Generations.isTombstone(fence.getGeneration())) {
         reopenings++;
         view = null;
-      } else if (holds.isHeld(fence.getSubject())) {
-        holds.overtaken(fence.getSubject(), position, intent);
       }
     }
   }
@@ -189,6 +186,7 @@ final class ControlLedger {
     for (Requester known : found.getRequestersList()) {
       indexTicket(known.getIntent(), known.getFirst(), known.getLast());
     }
+    found.getOvertakenMap().forEach((subject, at) -> holds.overtaken(subject, at, intent));
     found.getHoldsList().forEach(hold -> holds.adopt(hold, intent));
     found.getCancellationsList().forEach(request -> holds.withdraw(request, revision));
     found.getRequestsList().forEach(request -> holds.adopt(request, intent));

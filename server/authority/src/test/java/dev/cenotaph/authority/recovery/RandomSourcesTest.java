@@ -194,7 +194,12 @@ class RandomSourcesTest {
       List<String> kept = reasons(result, subject);
       List<String> owed =
           tips()
-              .filter(tip -> generation(tip.view(), subject) >= generation(trunk.view(), subject))
+              .filter(
+                  tip ->
+                      generation(tip.view(), subject) >= generation(trunk.view(), subject)
+                          || (!result.subject(subject).getErased()
+                              && !tip.holds().activeOn(subject).stream()
+                                  .allMatch(this::endedInTrunk)))
               .flatMap(tip -> reasons(tip.view(), subject).stream())
               .toList();
       assertThat(kept).doesNotHaveDuplicates().containsAll(owed);
@@ -213,6 +218,14 @@ class RandomSourcesTest {
                 assertThat(requests(result).filter(r -> r.getAtMs() == cancelled.getAtMs()))
                     .singleElement()
                     .matches(same -> same.getCancelledAtMs() != 0 || same.getErasureId() != 0));
+  }
+
+  private boolean endedInTrunk(Hold hold) {
+    return trunk
+        .holds()
+        .hold(hold.getNumber())
+        .filter(same -> same.getReason().equals(hold.getReason()) && same.getEndedAtMs() != 0)
+        .isPresent();
   }
 
   /** The two histories that every other source is part of, but for what was discarded. */

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
@@ -162,6 +163,20 @@ class RebuildTest {
     control(result, Control.newBuilder().setConfirmHolds(true));
     control(result, Control.newBuilder().setLift(holds(result).activeOn("ann").get(0).getNumber()));
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void anErasureAndReopeningThatMayBeOlderEndNoHoldAndAnswerNoRequest() throws IOException {
+    Timeline lost = now.copy().erase("ann").reopen("ann").erase("bo");
+    now.hold("ann").erase("ann").hold("bo").erase("bo");
+
+    Result result = found.disk("a", now).store("ledger-0", lost).recover();
+
+    assertThat(holds(result).activeOn("ann")).isEqualTo(now.holds().activeOn("ann"));
+    assertThat(holds(result).numbers().waiting()).isEqualTo(Positions.of(1));
+    assertThat(result.notes()).anyMatch(note -> note.contains("erased and reopened"));
+    assertThat(holds(result).activeOn("bo")).isEmpty();
+    assertThat(holds(result).request(2).orElseThrow().getErasureId()).isEqualTo(4);
   }
 
   @Test
