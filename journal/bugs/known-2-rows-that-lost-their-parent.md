@@ -21,10 +21,14 @@ takes the key, and hides, exports and sweeps as any other does.
 Still open: a parent's partition that is dropped or detached, under a join with no foreign key. No trigger runs then, and an event trigger learns
 which table it was only once its rows are gone. The patrol raises an alert for the rows that are left.
 
+Also open: a row whose own join column is set to null, as by `ON DELETE SET NULL`. It has no key left, so its owner would have to be filed under the row's
+identity, and every policy and sweep would need that as a new kind of link. There was no time for it. No alert names such rows.
+
 ## Test
 
 `OwnerlessRowsTest.theAddressesThatACustomerHasLeftStayTheirs`, `soDoTheRowsOfAParentThatTheAppHasDeleted`, `orHasTruncated` and
-`untilSomeoneElseTakesTheKey`. `OpenBugsTest.rowsWhoseParentsPartitionIsDroppedAreStillErased` is expected to fail.
+`untilSomeoneElseTakesTheKey`. `OpenBugsTest.rowsWhoseParentsPartitionIsDroppedAreStillErased` and
+`aRowWhoseJoinColumnIsSetToNullIsStillErased` are expected to fail.
 
 ## Cost
 

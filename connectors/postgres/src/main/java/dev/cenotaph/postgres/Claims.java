@@ -136,7 +136,7 @@ final class Claims {
       return joinsLiveRow(link, row);
     }
     String former = alias();
-    return "(%s OR (SELECT true FROM cenotaph.former %s WHERE %s AND %s LIMIT 1) IS TRUE)"
+    return "(%s OR (SELECT true FROM cenotaph.former_holder %s WHERE %s AND %s LIMIT 1) IS TRUE)"
         .formatted(joinsLiveRow(link, row), former, link.files(former, row), isLive(former));
   }
 
@@ -198,7 +198,7 @@ final class Claims {
     String claim = alias();
     return """
         SELECT * FROM (SELECT %1$s.* FROM %2$s %3$s, LATERAL (%4$s) %1$s WHERE %5$s
-          UNION ALL SELECT %1$s.subject, %1$s.generation, true FROM cenotaph.former %1$s WHERE %6$s) %1$s WHERE true"""
+          UNION ALL SELECT %1$s.subject, %1$s.generation, true FROM cenotaph.former_holder %1$s WHERE %6$s) %1$s WHERE true"""
         .formatted(
             claim,
             link.target().object("rows"),
@@ -226,7 +226,7 @@ final class Claims {
     }
     String key = alias();
     return """
-        NOT EXISTS (SELECT %1$s) AND NOT EXISTS (SELECT FROM cenotaph.former %2$s WHERE %3$s)
+        NOT EXISTS (SELECT %1$s) AND NOT EXISTS (SELECT FROM cenotaph.former_holder %2$s WHERE %3$s)
           AND NOT EXISTS (SELECT FROM cenotaph.key %2$s WHERE %3$s AND %4$s)"""
         .formatted(joined(via, row, alias()), key, via.files(key, row), holds(via, row, key));
   }

@@ -69,7 +69,7 @@ final class KeyHolders {
     if (links.isEmpty()) {
       return "";
     }
-    return Quote.join(links, "", link -> rowTests(link) + askInUse(link))
+    return Quote.join(links, "", link -> rowTests(link) + isHeld(link) + askInUse(link))
         + TableFunctions.function(
             table.object("dropped") + "(" + NEW + " record) RETURNS void",
             TableFunctions.AS_OWNER,
@@ -105,8 +105,9 @@ final class KeyHolders {
                 .formatted(
                     NEW,
                     OLD,
-                    forEachLink(link -> forget(link, OLD)),
-                    forEachLink(link -> forget(link, NEW)),
+                    forEachLink(link -> forget(link, OLD, call("is_held", link))),
+                    forEachLink(link -> forget(link, NEW, claims.joinsLiveRow(link, "k")))
+                        + forEachLink(this::noteRetaken),
                     forEachLink(this::refuseIfInUse),
                     forEachLink(this::leave)));
   }
@@ -170,21 +171,29 @@ final class KeyHolders {
   /** It runs before the write, so that the rows which a cascade reaches still have their owners. */
   private String leave(Link.Via link) {
     String same = WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList());
-    return noteFormer(link, "", OLD, "(TG_OP = 'DELETE' OR NOT " + same + ")");
+    return noteFormer(
+        link,
+        "",
+        OLD,
+        "CASE WHEN TG_OP = 'DELETE' OR NOT %s THEN %s ELSE %s IS NULL END"
+            .formatted(
+                same,
+                schema.enforced(link) ? hasRows(link) : "true",
+                TableFunctions.bestClaim(table, NEW)));
   }
 
   /** The rows under a foreign key are truncated too. */
   private String leaveAll(Link.Via link) {
     return schema.enforced(link)
         ? "NULL"
-        : noteFormer(link, table.name + " t,", "t", "t.tableoid = TG_RELID");
+        : noteFormer(link, table.name + " t,", "t", "t.tableoid = TG_RELID AND " + hasRows(link));
   }
 
   private String noteFormer(Link.Via link, String from, String row, String leaves) {
     return """
-        INSERT INTO cenotaph.former SELECT %s, c.subject, c.generation, %s, %s
+        INSERT INTO cenotaph.former SELECT DISTINCT %s, c.subject, c.generation, %s, %s
           FROM %s LATERAL (SELECT %s) k, LATERAL (%s) c
-          WHERE %s AND c.standing AND %s ON CONFLICT DO NOTHING"""
+          WHERE %s AND c.standing AND %s ON CONFLICT (hash, subject, generation) DO UPDATE SET n = excluded.n"""
         .formatted(
             link.form().hash("k"),
             Quote.text(link.form().kind()),
@@ -193,11 +202,11 @@ final class KeyHolders {
             link.keyOf(row),
             claims.all(table, row),
             leaves,
-            hasRows(link));
+            link.present("k"));
   }
 
-  /** A key has no former holders if it has a live one, or leads to no row. */
-  private String forget(Link.Via link, String row) {
+  /** A key has no former holders if it is held, or if foreign keys show that no row has it. */
+  private String forget(Link.Via link, String row, String held) {
     List<Link.Via> alike =
         links.stream().filter(other -> other.form().kind().equals(link.form().kind())).toList();
     return """
@@ -206,14 +215,58 @@ final class KeyHolders {
         .formatted(
             link.keyOf(row),
             link.files("f", "k"),
-            claims.joinsLiveRow(link, "k"),
-            Quote.any(
-                alike,
-                other ->
-                    "(SELECT %s FROM (SELECT %s) k)".formatted(hasRows(other), other.keyOf(row))));
+            held,
+            !alike.stream().allMatch(schema::enforced)
+                ? "true"
+                : Quote.any(
+                    alike,
+                    other ->
+                        "(SELECT %s FROM (SELECT %s) k)"
+                            .formatted(hasRows(other), other.keyOf(row))));
   }
 
-  private static String hasRows(Link.Via link) {
+  private String noteRetaken(Link.Via link) {
+    return schema.enforced(link)
+        ? "NULL"
+        : """
+        IF current_setting('transaction_isolation') <> 'read committed' THEN
+          INSERT INTO cenotaph.retaken SELECT %s FROM (SELECT %s) k WHERE %s AND %s;
+        END IF"""
+            .formatted(
+                link.form().hash("k"),
+                link.keyOf(NEW),
+                link.present("k"),
+                claims.anyLive(table.links, NEW));
+  }
+
+  /**
+   * A function that says whether a live subject has the key in a row that nobody is changing. Two
+   * holders who leave at once would otherwise each leave it to the other. The error ends the lock.
+   */
+  private String isHeld(Link.Via link) {
+    return keyFunction(
+        "is_held",
+        link,
+        """
+        BEGIN
+          IF NOT EXISTS (SELECT FROM (SELECT %s) k, %s t WHERE %s AND %s FOR SHARE OF t SKIP LOCKED) THEN
+            RETURN false;
+          END IF;
+          RAISE no_data_found;
+        EXCEPTION WHEN no_data_found THEN
+          RETURN true;
+        WHEN serialization_failure THEN
+          RETURN false;
+        END"""
+            .formatted(
+                arguments(link),
+                table.name,
+                Claims.on(link, "k", "t"),
+                claims.anyLive(table.links, "t")));
+  }
+
+  /** That some row of the link's table has the key {@code k}. */
+  static String hasRows(Link.Via link) {
     return call("has_rows", link);
   }
 
@@ -235,29 +288,34 @@ final class KeyHolders {
    * renamed or restored may have one, and must not stop the writes to this table.
    */
   private static String rowTest(String name, Link.Via link, String condition) {
-    List<Link.Pair> pairs = link.pairs();
-    return TableFunctions.function(
-        "cenotaph_rules.%s(%s) RETURNS boolean"
-            .formatted(
-                TableFunctions.questionName(name, link),
-                Quote.list(pairs, pair -> pair.type().name())),
-        "SET jit = off",
+    return keyFunction(
+        name,
+        link,
         """
         BEGIN
           RETURN EXISTS (SELECT FROM (SELECT %s) k, %s t WHERE %s AND %s);
         EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
           RETURN true;
         END"""
+            .formatted(arguments(link), link.table().name, link.sameKey("t", "k"), condition));
+  }
+
+  private static String keyFunction(String name, Link.Via link, String body) {
+    return TableFunctions.function(
+        "cenotaph_rules.%s(%s) RETURNS boolean"
             .formatted(
-                Quote.list(
-                    pairs,
-                    pair ->
-                        pair.type().cast("$" + (pairs.indexOf(pair) + 1))
-                            + " AS "
-                            + pair.own().sql()),
-                link.table().name,
-                link.sameKey("t", "k"),
-                condition));
+                TableFunctions.questionName(name, link),
+                Quote.list(link.pairs(), pair -> pair.type().name())),
+        "SET jit = off",
+        body);
+  }
+
+  /** A select list with such a function's arguments, named as the link's own columns. */
+  private static String arguments(Link.Via link) {
+    List<Link.Pair> pairs = link.pairs();
+    return Quote.list(
+        pairs,
+        pair -> pair.type().cast("$" + (pairs.indexOf(pair) + 1)) + " AS " + pair.own().sql());
   }
 
   private String record(Link.Via link) {

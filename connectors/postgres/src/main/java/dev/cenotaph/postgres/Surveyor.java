@@ -52,6 +52,11 @@ final class Surveyor {
   }
 
   Survey survey() throws IOException {
+    try {
+      link.transaction(FormerKeys::tidy);
+    } catch (IOException e) {
+      LOG.debug("Cannot yet check the former holders of keys: {}", e.getMessage());
+    }
     Optional<Survey> unchanged = link.transaction(this::ifUnchanged);
     if (unchanged.isPresent()) {
       return unchanged.get();

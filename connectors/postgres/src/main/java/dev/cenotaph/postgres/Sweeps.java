@@ -125,6 +125,7 @@ final class Sweeps {
     }
     sql.followIndexes();
     JoinKeys.recoverHints(sql, read, unrecorded);
+    FormerKeys.dropUnused(sql, read, unrecorded);
     ErasureRecord.noteErasures(sql, read, unrecorded);
     JoinKeys.record(sql, read, unrecorded, cursors == null);
     record.add(sql, read, unrecorded);

@@ -282,7 +282,7 @@ final class WriteJudge {
                     claims.generation(direct, "OLD")));
       }
     } else {
-      steps = judge((Link.Via) link);
+      steps = FormerKeys.beforeWrite(schema, (Link.Via) link) + judge((Link.Via) link);
     }
     when.add(0, link.present("NEW"));
     return "  IF " + String.join(" AND ", when) + " THEN\n" + steps + "  END IF;\n";

@@ -4,15 +4,26 @@ UPDATE cenotaph.state SET format = 3;
 
 -- Whose a join key was when its last row in the joined table was deleted, or took another key. The
 -- rows under it stay theirs until someone else takes it, or their erasure moves it to cenotaph.key.
+CREATE SEQUENCE cenotaph.key_order;
 CREATE TABLE cenotaph.former (
   hash bytea,
   subject text COLLATE "C",
   generation bigint,
   kind text COLLATE "C" NOT NULL,
   key text[] NOT NULL,
+  -- When the agent next looks whether it is still needed.
+  check_at timestamptz NOT NULL DEFAULT now() + '10 minutes',
+  n bigint NOT NULL DEFAULT nextval('cenotaph.key_order'),
   PRIMARY KEY (hash, subject, generation)
 );
+CREATE INDEX ON cenotaph.former (check_at);
 CREATE INDEX ON cenotaph.former ((subject || ' ' || kind));
+
+-- A transaction with an old snapshot cannot see, and so cannot delete, the former holders of a key
+-- that it takes. It notes the key here, and the agent deletes them.
+CREATE TABLE cenotaph.retaken (hash bytea, n bigint DEFAULT nextval('cenotaph.key_order'), PRIMARY KEY (hash, n));
+CREATE VIEW cenotaph.former_holder WITH (security_invoker) AS SELECT * FROM cenotaph.former f
+WHERE NOT EXISTS (SELECT FROM cenotaph.retaken r WHERE r.hash = f.hash AND r.n > f.n OFFSET 0);
 
 -- The tables and partitions whose rows the fence has judged. One that is dumped and restored brings
 -- its policies back with it, but not its oid.
@@ -64,4 +75,5 @@ ALTER TABLE cenotaph.secret ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph.key ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph.hint ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph.former ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.retaken ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph_link.login ENABLE ROW LEVEL SECURITY;

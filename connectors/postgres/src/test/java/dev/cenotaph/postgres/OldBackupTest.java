@@ -144,6 +144,8 @@ class OldBackupTest extends AttachedBank {
         """
         INSERT INTO accounts VALUES ('cy', 'name of ann'); INSERT INTO letters VALUES ('name of ann', 'of cy');
         DELETE FROM letters; DELETE FROM accounts WHERE customer = 'cy'""");
+    server.sql("UPDATE cenotaph.former SET check_at = now() WHERE subject = 'cy'");
+    assertThat(faults()).isEmpty();
 
     server.restoreTable("letters");
     add("", "");

@@ -50,6 +50,21 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
+  void aRowWhoseJoinColumnIsSetToNullIsStillErased() throws Exception {
+    add(
+        """
+        CREATE TABLE reviews (author text REFERENCES accounts ON DELETE SET NULL, body text);
+        INSERT INTO accounts VALUES ('cy'); INSERT INTO reviews VALUES ('cy', 'by cy')""",
+        """
+        {"name": "public.reviews", "via": {"table": "public.accounts", "on": {"author": "customer"}}}""");
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
+    erase("cy");
+    List<String> left = server.sql("SELECT body FROM reviews");
+
+    expectedToFail("known-2", () -> assertThat(left).isEmpty());
+  }
+
+  @Test
   void rowsWhoseParentsPartitionIsDroppedAreStillErased() throws Exception {
     add(
         "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",

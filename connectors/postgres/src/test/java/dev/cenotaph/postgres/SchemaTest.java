@@ -293,6 +293,30 @@ class SchemaTest extends AttachedBank {
   }
 
   @Test
+  void aJoinColumnTakesAnyTypeWhileItsTablesAreClosed() throws Exception {
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, who text); CREATE TABLE moves (pot int);
+        INSERT INTO pots VALUES (1, 'cy'), (2, 'di'); INSERT INTO moves VALUES (1), (2)""",
+        """
+        {"name": "public.pots", "subject": "who"},
+        {"name": "public.moves", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
+    erase("cy");
+
+    unwatched(
+        """
+        SELECT cenotaph_private.unguard_all(); ALTER TABLE pots ALTER id TYPE text; ALTER TABLE moves ALTER pot TYPE text;
+        SELECT cenotaph_private.seal(relation) FROM cenotaph.member""");
+    assertThat(store.verifier().survey().getFaultsList()).isNotEmpty();
+    assertFails("CE002", app, "TABLE moves");
+    add("", "");
+
+    assertThat(sql(app, "TABLE moves")).containsExactly("2");
+    assertFails("CE001", app, "INSERT INTO moves VALUES ('1')");
+    assertThat(erase("di")).isEqualTo(2);
+  }
+
+  @Test
   void aPlanStillFitsOnceAJoinColumnIsWidened() throws Exception {
     add(
         "CREATE TABLE pots (id int PRIMARY KEY, who text); CREATE TABLE moves (pot int REFERENCES pots)",

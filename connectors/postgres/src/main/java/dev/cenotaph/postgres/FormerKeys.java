@@ -1,0 +1,111 @@
+package dev.cenotaph.postgres;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Ends the claims of keys' former holders. {@link KeyHolders} notes one even if it sees no row
+ * under the key, since another transaction may be writing one. A claim that still leads to no row
+ * must not reach the next row that is written, or outlast its subject's erasure.
+ */
+final class FormerKeys {
+  /**
+   * An entry is first checked after ten minutes, by when any such transaction should have ended.
+   */
+  private static final String TAKE_DUE =
+      """
+      UPDATE cenotaph.former SET check_at = now() + '1 day' WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM cenotaph.former WHERE check_at < now() ORDER BY check_at LIMIT 5000 FOR UPDATE SKIP LOCKED))
+      RETURNING 1""";
+
+  private static final String APPLY_RETAKEN =
+      """
+      WITH seen AS (DELETE FROM cenotaph.retaken RETURNING *)
+      DELETE FROM cenotaph.former f USING seen WHERE f.hash = seen.hash AND f.n < seen.n""";
+
+  /** A link, with one of the forms in which its keys have been filed. */
+  private record Use(Link.Via link, KeyForm form) {
+    /** A test of the key {@code k} that the entry {@code f} has. */
+    String test(String condition) {
+      return "(SELECT %s FROM (SELECT %s) k)".formatted(condition, form.columns("f.key"));
+    }
+  }
+
+  private FormerKeys() {}
+
+  /** Drops entries that have come to lead to no row, or to rows that someone else now holds. */
+  static boolean tidy(Sql sql) throws SQLException {
+    if (sql.holds("SELECT EXISTS (TABLE cenotaph.retaken)")) {
+      sql.run(APPLY_RETAKEN);
+    }
+    if (sql.texts(TAKE_DUE).isEmpty()) {
+      return false;
+    }
+    for (List<Use> alike : byKind(Schema.read(sql))) {
+      Use first = alike.get(0);
+      sql.script(
+          "DELETE FROM cenotaph.former f WHERE check_at = now() + '1 day' AND CASE kind WHEN %s THEN NOT %s OR %s END"
+              .formatted(
+                  Quote.text(first.form.kind()),
+                  leadsToRows(alike),
+                  first.test(new Claims().joinsLiveRow(first.link, "k"))));
+    }
+    return true;
+  }
+
+  /** For a sweep, which has waited for every writer. */
+  static void dropUnused(Sql sql, Schema schema, Targets targets) throws SQLException {
+    for (List<Use> alike : byKind(schema)) {
+      KeyForm form = alike.get(0).form;
+      targets.run(
+          sql,
+          "DELETE FROM cenotaph.former f USING w WHERE %s AND CASE WHEN f.kind = %s AND f.generation <= w.through THEN NOT %s END"
+              .formatted(
+                  JoinKeys.ofSubject("f", form), Quote.text(form.kind()), leadsToRows(alike)));
+    }
+  }
+
+  /**
+   * Statements for the judge of a joined row. An update that moves the only row under a key to
+   * another partition deletes it before it is inserted, so it leaves a note.
+   */
+  static String beforeWrite(Schema schema, Link.Via link) {
+    StringBuilder drops = new StringBuilder();
+    for (List<Use> alike : byKind(schema)) {
+      for (Use use : alike) {
+        if (use.link.equals(link)) {
+          drops.append(
+              "DELETE FROM cenotaph.former f WHERE f.hash = %s AND CASE WHEN f.kind = %s THEN NOT %s END;\n"
+                  .formatted(
+                      use.form.hash("NEW"), Quote.text(use.form.kind()), leadsToRows(alike)));
+        }
+      }
+    }
+    return """
+        IF TG_OP = 'UPDATE' OR current_setting(%1$s, true) IS DISTINCT FROM %2$s::text THEN
+          %3$s
+        END IF;
+        IF TG_OP = 'UPDATE' THEN
+          PERFORM set_config(%1$s, %2$s::text, true);
+        END IF;
+        """
+        .formatted(
+            Quote.text("cenotaph." + TableFunctions.questionName("updated", link)),
+            link.form().hash("NEW"),
+            drops);
+  }
+
+  private static String leadsToRows(List<Use> alike) {
+    return Quote.any(alike, use -> use.test(KeyHolders.hasRows(use.link)));
+  }
+
+  private static List<List<Use>> byKind(Schema schema) {
+    ListMultimap<String, Use> uses = LinkedListMultimap.create();
+    for (Link.Via link : schema.viaLinks()) {
+      link.forms().forEach(form -> uses.put(form.kind(), new Use(link, form)));
+    }
+    return uses.keySet().stream().map(uses::get).toList();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subject who leaves a key keeps the rows under it, and gets nobody else's. */
+class FormerHoldersTest extends AttachedBank {
+  private static final String PAT_LEAVES = "UPDATE people SET email = NULL WHERE id = 'pat'";
+  private static final String LETTERS = "SELECT body FROM letters";
+
+  @BeforeEach
+  void addTables() throws Exception {
+    add(
+        """
+        CREATE TABLE people (id text, email text);
+        CREATE TABLE letters (email text, body text) PARTITION BY LIST (body);
+        CREATE TABLE moved PARTITION OF letters FOR VALUES IN ('moved'); CREATE TABLE rest PARTITION OF letters DEFAULT;
+        INSERT INTO people VALUES ('pat', 'a@x'); INSERT INTO letters VALUES ('a@x', 'of pat')""",
+        """
+        {"name": "public.people", "subject": "id"},
+        {"name": "public.letters", "via": {"table": "public.people", "on": {"email": "email"}}}""");
+  }
+
+  @Test
+  void twoWhoLeaveAtOnceDoNotEachLeaveItToTheOther() throws Exception {
+    sql(app, "INSERT INTO people VALUES ('kim', 'a@x')");
+    Connection other = connect("app");
+    sql(other, "BEGIN;" + PAT_LEAVES);
+    sql(app, "UPDATE people SET email = NULL WHERE id = 'kim'");
+    sql(other, "COMMIT");
+
+    erase("pat");
+    erase("kim");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @Test
+  void aRowThatWasBeingWrittenIsTheirsToo() throws Exception {
+    sql(app, "DELETE FROM letters");
+    Connection writer = connect("app");
+    sql(writer, "BEGIN; INSERT INTO letters VALUES ('a@x', 'late')");
+    sql(app, PAT_LEAVES);
+    sql(writer, "COMMIT");
+
+    erase("pat");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE people SET id = NULL", PAT_LEAVES + "; UPDATE letters SET body = 'moved'"})
+  void soIsOneWhoseParentLosesItsOwnerOrThatChangesItsPartition(String change) throws Exception {
+    sql(app, change);
+
+    erase("pat");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyWhoseRowsHaveGoneIsNobodys(boolean erasedFirst) throws Exception {
+    sql(app, PAT_LEAVES + "; DELETE FROM letters");
+    if (erasedFirst) {
+      erase("pat");
+    }
+
+    sql(app, "INSERT INTO letters VALUES ('a@x', 'of kim')");
+
+    erase("pat");
+    assertThat(sql(app, LETTERS)).containsExactly("of kim");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyPassesToSomeoneWhoseSnapshotIsOlderThanTheLeaving(boolean surveyed) throws Exception {
+    Connection kim = connect("app");
+    sql(kim, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql(app, PAT_LEAVES);
+    sql(
+        kim,
+        "INSERT INTO people VALUES ('kim', 'a@x'); INSERT INTO letters VALUES ('a@x', 'of kim'); COMMIT");
+    if (surveyed) {
+      store.verifier().survey();
+      assertThat(server.sql("TABLE cenotaph.retaken")).isEmpty();
+    }
+
+    assertThat(store.list("pat", "", 9).getRowsCount()).isEqualTo(1);
+    erase("kim");
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @Test
+  void theAgentDropsTheEntriesThatLeadToNoRow() throws Exception {
+    sql(app, "INSERT INTO people VALUES ('kim', 'b@x'); DELETE FROM people");
+    server.sql("UPDATE cenotaph.former SET check_at = now() WHERE kind <> 'padding'");
+
+    store.verifier().survey();
+
+    assertThat(server.sql("SELECT subject FROM cenotaph.former WHERE kind <> 'padding'"))
+        .containsExactly("pat");
+  }
+}
