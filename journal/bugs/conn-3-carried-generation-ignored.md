@@ -22,7 +22,8 @@ While a transaction carries any generation, a trigger checks each row that it ch
 
 ## Cost
 
-Every write tests one more setting. Not measured.
+Every write tests one more setting. With the round's other changes to the write path, `examples/postgres/bench` gave 1.21 times the CPU of 0.2.0 for a one-row
+insert, 1.16 times for an update and 1.08 times for 100 rows, on a busy machine.
 
 ## What failed
 
