@@ -135,6 +135,7 @@ describes the product as it is.
 These are the runs behind the [performance page](../docs/performance.md), with their machines and commits.
 
 - [The main job after the fixes](measurements/after-the-fixes.md)
+- [What the fixes after 0.2.0 cost](measurements/cost-of-the-fixes.md)
 - [Fault tests](measurements/fault-tests.md)
 - [Fault tests, second round](measurements/fault-tests-2.md)
 - [What single features cost in the first release](measurements/features.md)

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A lead of an independent tester of the PostgreSQL connector, which a fixer confirmed.
+A lead of an independent tester of the PostgreSQL connector, which we confirmed.
 
 ## How it showed
 

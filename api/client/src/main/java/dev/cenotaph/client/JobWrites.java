@@ -81,7 +81,7 @@ final class JobWrites {
 
     private void attempt(boolean urgent, long backoffMs) {
       List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
-      store.tryWriteTogether(first(), urgent, write -> watch(write, outcomes));
+      store.writer().tryWriteTogether(first(), urgent, write -> watch(write, outcomes));
       Futures.all(outcomes, outcome -> outcome)
           .whenCompleteAsync(
               (all, broken) -> {

@@ -3,7 +3,6 @@ package dev.cenotaph.client;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
@@ -27,7 +26,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,9 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -52,20 +48,13 @@ import java.util.stream.IntStream;
  * stored once. Writes also wait for a shard's only copy to restart, but reads then fail at once.
  */
 public final class StoreClient {
-  private static final Outcome NO_ROOM =
-      new Outcome.Overloaded("Too many writes are in flight to this shard");
-  private static final Outcome LEFT_WAITING =
-      new Outcome.Unreachable("It waited behind a write of its subject that got no answer");
-
   private final String name;
   private final StoreKind kind;
   private final StoreRoutes routes;
   private final List<Shard> shards;
   private final ShardMap shardMap;
   private final Duration deadline;
-  private final Executor uploads;
-  private final int maxValueBytes;
-  private final WriteOrder order = new WriteOrder();
+  private final StoreWriter writer;
 
   StoreClient(
       String name, StoreKind kind, StoreRoutes routes, ClientOptions options, Executor uploads) {
@@ -78,8 +67,7 @@ public final class StoreClient {
             .toList();
     shardMap = new ShardMap(shards.size());
     deadline = options.deadline();
-    this.uploads = uploads;
-    maxValueBytes = kind == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES;
+    writer = new StoreWriter(kind, this::owner, deadline, uploads);
   }
 
   public String name() {
@@ -109,13 +97,7 @@ public final class StoreClient {
    * One thread's accepted writes to one subject apply in the order sent.
    */
   public CompletableFuture<Outcome> write(Write write) throws InterruptedException {
-    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    if (valid(write, outcome::complete)) {
-      Shard shard = owner(write.subject());
-      shard.budget().acquire(write.bytes());
-      sendInTurn(shard, write, true, outcome::complete);
-    }
-    return outcome;
+    return writer.write(write);
   }
 
   /** Like {@link #write}, but gives {@link Outcome.Overloaded} at once rather than wait. */
@@ -127,47 +109,7 @@ public final class StoreClient {
 
   /** Like {@link #tryWrite(Write)}. The callback runs exactly once, perhaps before this returns. */
   public void tryWrite(Write write, Consumer<Outcome> callback) {
-    tryWrite(write, true, callback);
-  }
-
-  /** A write that is not urgent may wait for one linger period, to share a message with others. */
-  void tryWrite(Write write, boolean urgent, Consumer<Outcome> callback) {
-    if (!valid(write, callback)) {
-      return;
-    }
-    Shard shard = owner(write.subject());
-    if (shard.budget().tryAcquire(write.bytes())) {
-      sendInTurn(shard, write, urgent, callback);
-    } else {
-      callback.accept(NO_ROOM);
-    }
-  }
-
-  /**
-   * Sends as many of one subject's writes as can go in one batch, which a node judges as a whole.
-   * That is at least the first.
-   *
-   * @param sending is called for each that is sent, in order, and gives its callback
-   */
-  void tryWriteTogether(
-      List<Write> writes, boolean urgent, Function<Write, Consumer<Outcome>> sending) {
-    Shard shard = owner(writes.get(0).subject());
-    List<PendingWrite> together = new ArrayList<>();
-    long bytes = 0;
-    for (Write write : writes) {
-      bytes += write.bytes();
-      if (bytes > WriteQueue.MAX_BATCH_BYTES / 4
-          || !valid(write, invalid -> {})
-          || !shard.budget().tryAcquire(write.bytes())) {
-        break;
-      }
-      together.add(new PendingWrite(write, urgent, sending.apply(write)));
-    }
-    if (together.isEmpty()) {
-      tryWrite(writes.get(0), urgent, sending.apply(writes.get(0)));
-    } else {
-      shard.writes().send(together);
-    }
+    writer.tryWrite(write, true, callback);
   }
 
   /**
@@ -184,7 +126,7 @@ public final class StoreClient {
     if (flaw != null) {
       return new Outcome.Invalid(flaw);
     }
-    order.awaitEarlier(subject);
+    writer.awaitEarlier(subject);
     try (UploadValue pieces = UploadValue.of(value)) {
       return new Upload(owner(subject).route(), deadline, row, pieces).run();
     }
@@ -358,6 +300,10 @@ public final class StoreClient {
     return kind == StoreKind.KEY_VALUE || kind == StoreKind.BLOB || kind == StoreKind.SEARCH;
   }
 
+  StoreWriter writer() {
+    return writer;
+  }
+
   boolean closed() {
     return shards.get(0).route().closed();
   }
@@ -365,59 +311,6 @@ public final class StoreClient {
   void close() {
     shards.forEach(shard -> shard.writes().close());
     routes.close();
-  }
-
-  private boolean valid(Write write, Consumer<Outcome> callback) {
-    String flaw = write.flaw(maxValueBytes);
-    if (flaw != null) {
-      callback.accept(new Outcome.Invalid(flaw));
-    }
-    return flaw == null;
-  }
-
-  private void sendInTurn(Shard shard, Write write, boolean urgent, Consumer<Outcome> callback) {
-    if (kind != StoreKind.BLOB) {
-      send(shard, new PendingWrite(write, urgent, callback));
-      return;
-    }
-    long dueNanos = System.nanoTime() + deadline.toNanos();
-    order.add(
-        write.subject(),
-        isLarge(write),
-        (stalled, ended) -> {
-          var pending = new PendingWrite(write, urgent, ended.andThen(callback));
-          if (stalled && System.nanoTime() - dueNanos > 0) {
-            PendingWrite.deliver(List.of(pending.ending(LEFT_WAITING)), shard.budget());
-          } else {
-            send(shard, pending);
-          }
-        });
-  }
-
-  private static boolean isLarge(Write write) {
-    return write.value().size() > Limits.VALUE_BYTES;
-  }
-
-  private void send(Shard shard, PendingWrite pending) {
-    if (!isLarge(pending.write)) {
-      shard.writes().send(List.of(pending));
-      return;
-    }
-    Consumer<Outcome> end =
-        outcome -> PendingWrite.deliver(List.of(pending.ending(outcome)), shard.budget());
-    try {
-      uploads.execute(() -> end.accept(upload(shard, pending.write)));
-    } catch (RejectedExecutionException closed) {
-      end.accept(Outcomes.CLOSED);
-    }
-  }
-
-  private Outcome upload(Shard shard, Write write) {
-    try (UploadValue pieces = UploadValue.of(write.value())) {
-      return new Upload(shard.route(), deadline, write, pieces).run();
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      return new Outcome.Unknown(e.toString());
-    }
   }
 
   private <Q, R> CompletableFuture<R> call(Shard shard, MethodDescriptor<Q, R> method, Q request) {

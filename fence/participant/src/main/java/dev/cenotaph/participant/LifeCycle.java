@@ -48,9 +48,6 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
    */
   private static final long NO_INCARNATION = -1;
 
-  /** A store whose scan has not ended after this many stretches is not taken to be empty. */
-  private static final int EMPTY_STRETCHES = 64;
-
   final Wiring parts;
   private final Identity identity;
   private final Settings settings;
@@ -207,23 +204,12 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         .tools
         .engineWorker()
         .call(
-            () -> holdsNoRow(scan),
+            () -> EmptyStore.holdsNoRow(scan),
             empty -> resume(own, record, empty),
             error -> {
               LOG.warn("Cannot tell whether the store is empty: {}", error.toString());
               resume(own, record, false);
             });
-  }
-
-  private static boolean holdsNoRow(RowScan scan) throws IOException {
-    RowScan.Stretch stretch = scan.scan("", 1);
-    for (int i = 1; i < EMPTY_STRETCHES && stretch.rows().isEmpty(); i++) {
-      if (stretch.next().isEmpty()) {
-        return true;
-      }
-      stretch = scan.scan(stretch.next(), 1);
-    }
-    return false;
   }
 
   private void resume(Positions own, StartReply record, boolean empty) {

@@ -109,6 +109,17 @@ class RebuildTest {
   }
 
   @Test
+  void eachSourcesOwnRefusalsAreKept() throws IOException {
+    Timeline putBack = now.copy().elect().refuse("cy");
+    now.hold("ann").refuse("bo");
+
+    Result result = found.store("ledger-0", now).disk("a", putBack).backup(now).recover();
+
+    assertThat(result.audit().trail().read("bo", 0, 9)).hasSize(1);
+    assertThat(result.audit().trail().read("cy", 0, 9)).hasSize(1);
+  }
+
+  @Test
   void aHoldThatWasLiftedDoesNotReturnFromAnOlderBackup() throws IOException {
     Timeline old = now.hold("ann").copy();
 
