@@ -26,7 +26,7 @@ created and a channel that fails, not a real disk's.
 
 ## Cost
 
-A data disk that fills during a compaction now stops the node at once.
+A data disk that filled during a compaction stopped the node, which was [a bug of its own](core-7-purge-without-room.md).
 
 ## What failed
 

@@ -31,3 +31,9 @@ A backup compacts the files of the audit table that span the keys. A key file ha
 ## What failed
 
 The first version took the time from the rotation's audit event, so old logs replayed to another key file. `KeptFolderTest` showed it. The time is now a field of the command.
+
+## Still open
+
+An independent tester then found that the new rule rejects a true certificate if the nodes that issued it and rotated the key are over five minutes
+apart. `verify` says to fetch the certificate again, which works. Dating both by a majority's clocks was not tried. `ReplacedKeysTest` is expected to fail
+for this, and for the backdated forgery.

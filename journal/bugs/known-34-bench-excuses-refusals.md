@@ -27,3 +27,9 @@ None.
 ## What failed
 
 A bound from the write's duration was rejected on paper: a change of primary resends with no pause, so it would be a guess.
+
+## A related find
+
+An independent tester of the core paused a primary while a write was sent again to its successor. On waking, the old primary audited a second refusal in 2 of 2 runs,
+and in 1 of 2 it audited as refused a write that had been accepted before the erasure. It judges what it had queued without confirming that it still leads.
+This is open too, and has no test of its own.

@@ -23,3 +23,8 @@ A follower or replica asks its primary how far that has got, and waits up to 20 
 ## Cost
 
 A copy that is further behind refuses the backup.
+
+## Still open
+
+With its primary silent, a copy backs up what it has. `ReplicaTest.itsBackupLacksNoConfirmedWriteThoughItsPrimaryIsSilent` is expected to fail. The writes
+are on no machine that it can reach, and refusing would forbid a backup just when one is most wanted.

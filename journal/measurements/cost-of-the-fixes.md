@@ -17,3 +17,8 @@ costs that; a job's writes now pass through ordered lines, and complete on the c
 
 With one copy, the servers' CPU is in [the runs of an authority's restart](../bugs/known-21-authority-restart-fails-writes.md).
 Fixes that came after `dd1b493a` are not in these figures.
+
+## The recorded history
+
+An independent tester's load and checker, which record every call while nodes are killed, paused, cut off and given old or empty disks, were run again at
+`b29d473f` by a developer. Its 103 rules made 1,905,125 judgements on 242,141 calls and 56 faults, and none was broken.

@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.Collections;
@@ -74,6 +75,21 @@ class SagaTest extends Scenario {
     pass(60_000);
     assertThat(authority.confirmed).isEqualTo(Positions.range(1, failing + 2));
     assertThat(node.status().exceptions()).isZero();
+  }
+
+  /** Each call that fails is a round trip to the store, which a new erasure should not wait for. */
+  @Test
+  void aNewErasureDoesNotShareItsPassWithFailingOnes() {
+    for (int i = 1; i <= 1000; i++) {
+      sweeperFailsOn.add("s" + i);
+      authority.fence("s" + i);
+    }
+    long healthy = authority.fence("healthy");
+    pass(1000);
+    assertThat(authority.confirmed.contains(healthy)).isTrue();
+
+    int failedBefore = failedSweepsAtFirstCount;
+    KnownBug.expectedToFail("known-19", () -> assertThat(failedBefore).isLessThan(20));
   }
 
   @Test

@@ -68,6 +68,8 @@ abstract class Scenario {
   final List<Row> rows = new ArrayList<>();
   final Set<String> sweeperSkips = new HashSet<>();
   final Set<String> sweeperFailsOn = new HashSet<>();
+  private int failedSweeps;
+  int failedSweepsAtFirstCount = -1;
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
   StoreSpec store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
@@ -120,6 +122,9 @@ abstract class Scenario {
   }
 
   private long[] count(List<Target> targets) {
+    if (failedSweepsAtFirstCount < 0) {
+      failedSweepsAtFirstCount = failedSweeps;
+    }
     return targets.stream()
         .mapToLong(target -> rows.stream().filter(row -> hits(target, row)).count())
         .toArray();
@@ -133,6 +138,7 @@ abstract class Scenario {
     @Override
     public long[] sweep(List<Target> targets, int limit) throws IOException {
       if (targets.stream().anyMatch(target -> sweeperFailsOn.contains(target.subject()))) {
+        failedSweeps++;
         throw new IOException("bad sector");
       }
       long[] removed = new long[targets.size()];

@@ -99,7 +99,7 @@ public final class AuthorityServer implements AutoCloseable {
             node,
             () -> authority.ready() && replication.audit().caughtUp(),
             api.andThen(proof)
-                .andThen(own(new Webhooks(node, authority.controls())))
+                .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
                 .andThen(new ClusterRoute(config.name(), replication.fence()))

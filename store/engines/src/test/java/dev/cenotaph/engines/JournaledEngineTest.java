@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.Target;
@@ -56,6 +57,21 @@ class JournaledEngineTest {
     assertThat(count("ann")).isZero();
     assertThat(engine.progress()).isEqualTo(Positions.of(1));
     assertThat(engine.marker()).isEqualTo(new LogMarker(7, 1));
+  }
+
+  @Test
+  void aRowPlantedAfterASweepIsLeftForThePatrolByARestart() throws IOException {
+    write("ann", 1);
+    engine.sweep(everyRowOf("ann"), 10);
+    engine.commit(Positions.of(1));
+    engine.rows().apply(List.of(put(9, "ann", 1, "planted", "text")));
+    engine.rows().flush();
+    assertThat(count("ann")).isOne();
+
+    crash();
+
+    long left = count("ann");
+    KnownBug.expectedToFail("known-16-redone-sweep", () -> assertThat(left).isOne());
   }
 
   @Test

@@ -10,6 +10,7 @@ import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
@@ -135,6 +136,19 @@ class ReplicaTest {
       primary.put("ann", rows, rows + 1);
       assertThat(replica.store().backup().get().offset()).isEqualTo(rows + 1);
     }
+  }
+
+  @Test
+  void itsBackupLacksNoConfirmedWriteThoughItsPrimaryIsSilent() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    replica.close();
+    primary.put("ann", 10, 15);
+    primary.close();
+    replica.serve(NO_TRIMMING);
+
+    long offset = replica.store().backup().get().offset();
+
+    KnownBug.expectedToFail("ops-6", () -> assertThat(offset).isEqualTo(15));
   }
 
   @Test

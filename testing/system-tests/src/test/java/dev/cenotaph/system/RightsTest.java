@@ -88,6 +88,7 @@ class RightsTest {
           LEDGER,
           """
           FenceCopy/Read: authority-1
+          FenceCopy/ReadMirror: authority-1
           Participation/Barrier: copy-0 notes-0
           Replication/Donate: copy-0
           Replication/Follow: copy-0
@@ -109,6 +110,7 @@ class RightsTest {
           AGENT,
           """
           FenceCopy/Read: authority-1
+          FenceCopy/ReadMirror: authority-1
           Rows/CatchUp: writer
           Rows/Count: operator auditor writer authority-1
           Rows/Get: authority-1

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.audit;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.RecordFile;
@@ -28,6 +29,8 @@ public final class Spool implements AutoCloseable {
 
   /** A stretch ends with the batch that brings it to this many. */
   private static final int STRETCH_EVENTS = 4096;
+
+  private static final int MAX_REASON_CHARS = 500;
 
   /** Refusals that lie before a mark. */
   record Stretch(List<RefusalBatch> batches, long mark) {}
@@ -130,6 +133,18 @@ public final class Spool implements AutoCloseable {
    * of the bytes, so a restart does not report them twice.
    */
   public RefusalBatch reportOf(byte[] damaged) {
+    return setAside(damaged, "damaged", Map.of());
+  }
+
+  /** The same, for events that the audit log will never take. */
+  RefusalBatch reportOf(RefusalBatch rejected, String why) {
+    return setAside(
+        rejected.toByteArray(),
+        "rejected",
+        Map.of("rejected_because", Ascii.truncate(why, MAX_REASON_CHARS, "...")));
+  }
+
+  private RefusalBatch setAside(byte[] damaged, String how, Map<String, String> details) {
     String id =
         Hashing.farmHashFingerprint64()
             .newHasher()
@@ -137,14 +152,15 @@ public final class Spool implements AutoCloseable {
             .putBytes(damaged)
             .hash()
             .toString();
-    String copyName = "damaged-" + id;
-    LOG.error("{} bytes of spooled audit events are damaged; see {}", damaged.length, copyName);
+    String copyName = how + "-" + id;
+    LOG.error("{} bytes of spooled audit events are {}; see {}", damaged.length, how, copyName);
     NodeAction.Builder report =
         NodeAction.newBuilder()
             .setId(id)
             .setKind(NodeAction.Kind.SPOOL_DAMAGED)
             .setBy(identity.node())
             .setAtMs(epochMillis.getAsLong())
+            .putAllDetails(details)
             .putDetails("damaged_bytes", Integer.toString(damaged.length));
     try (Disk.File copy = disk.open(copyName)) {
       copy.truncate(0);

@@ -96,9 +96,18 @@ public final class SpoolShipper {
   }
 
   private void send(RefusalBatch batch) {
-    calls.call(
-        member -> link.record(member, batch),
-        reply -> spooler.run(spool::shipped, this::shipOldest, this::failed));
+    new Sifting(link, calls, batch)
+        .start(
+            this::shipNext,
+            (rejected, why) ->
+                spooler.call(
+                    () -> spool.reportOf(rejected, why),
+                    report -> calls.call(member -> link.record(member, report), done -> shipNext()),
+                    this::failed));
+  }
+
+  private void shipNext() {
+    spooler.run(spool::shipped, this::shipOldest, this::failed);
   }
 
   private void finish() {

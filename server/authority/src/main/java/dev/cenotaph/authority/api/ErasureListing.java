@@ -159,7 +159,7 @@ final class ErasureListing {
       boolean retained = !pending && catalog.isRetained(entry.id());
       State state = pending || retained ? State.PARTIAL : State.COMPLETE;
       if (filter.matches(
-          state, retained, entry.intent().getAtMs(), RequestTerms.dueAtMs(entry.intent()))) {
+          state, retained, catalog.requestedAtMs(entry), RequestTerms.dueAtMs(entry.intent()))) {
         if (items.size() == wanted) {
           next = entry.id();
           break;

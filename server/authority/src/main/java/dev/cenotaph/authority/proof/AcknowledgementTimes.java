@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -7,10 +8,13 @@ import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Acknowledgements;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -71,6 +75,24 @@ final class AcknowledgementTimes {
               commit(List.of(seen));
               return stored(position).orElseThrow();
             });
+  }
+
+  /** The same for several. While the audit log is unavailable, the present stands in. */
+  Map<Long, Long> atMs(Positions positions) {
+    if (positions.isEmpty()) {
+      return Map.of();
+    }
+    List<Long> each = positions.stream().boxed().toList();
+    long nowMs = System.currentTimeMillis();
+    try {
+      long lastMs = atMs(positions.last());
+      return Calls.await(
+          audit.latest(
+              state ->
+                  Maps.toMap(each, one -> state.notes().acknowledgedAtMs(one).orElse(lastMs))));
+    } catch (UnavailableException e) {
+      return Maps.toMap(each, one -> nowMs);
+    }
   }
 
   private Optional<Long> stored(long position) {

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Role;
@@ -66,6 +67,11 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
         "/v1/erasures/{id}/certificate",
         new CertificateRoute(new Certifier(clusterId, trail, acknowledgements), keys),
         readers);
+  }
+
+  /** When each of these erasures was acknowledged, which all must be by now. It blocks. */
+  public Map<Long, Long> acknowledgedAtMs(Positions erasures) {
+    return acknowledgements.atMs(erasures);
   }
 
   private void checkpoint(Context context) {

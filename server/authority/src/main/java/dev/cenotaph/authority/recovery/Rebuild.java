@@ -89,6 +89,8 @@ final class Rebuild {
         histories.stores().stream().filter(this::followed).mapToLong(Chain::length).max().orElse(0);
     RecoveryRefusedException.throwIfAny(holds.disputes(followed, delivered));
 
+    long own = state.length();
+    boolean whole = !histories.mayBeBehind(state);
     Merge.extend(state, longest);
     followed.forEach(image -> Merge.takeRequesters(state, image));
     Map<String, Intent> deferred = new LinkedHashMap<>();
@@ -98,21 +100,11 @@ final class Rebuild {
     Maps.toMap(others, state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
     Map<String, Intent> undecided = new LinkedHashMap<>();
-    for (LastWords.Undone undone : words.undone()) {
-      String subject = undone.subject();
-      if (holds.protects(subject, state.view().subject(subject).getGeneration())) {
-        deferred.putIfAbsent(subject, undone.erasure());
-      } else if (undone.later()) {
-        Merge.erase(state, subject, undone.erasure());
-        notes.add(
-            "%s was erased after another history's reopening, and is again.".formatted(subject));
-      } else {
-        undecided.put(subject, undone.erasure());
-      }
-    }
+    words.undone().forEach(undone -> redo(undone, holds, deferred, undecided));
     for (Mirrored mirror : mirrors) {
       deferred.putAll(Merge.reach(state, mirror, holds, notes));
     }
+    words.reopenedByStores(own, whole).forEach(undone -> redo(undone, holds, deferred, undecided));
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();
@@ -120,6 +112,24 @@ final class Rebuild {
     undecided.keySet().removeIf(subject -> state.view().subject(subject).getErased());
     undecided.forEach(holds::ask);
     return longest;
+  }
+
+  /** Erases again, or leaves that to the end of a hold or to the operator. */
+  private void redo(
+      LastWords.Undone undone,
+      HoldMerge holds,
+      Map<String, Intent> deferred,
+      Map<String, Intent> undecided) {
+    String subject = undone.subject();
+    if (holds.protects(subject, state.view().subject(subject).getGeneration())) {
+      deferred.putIfAbsent(subject, undone.erasure());
+    } else if (undone.later()) {
+      Merge.erase(state, subject, undone.erasure());
+      notes.add(
+          "%s was erased after another history's reopening, and is again.".formatted(subject));
+    } else {
+      undecided.put(subject, undone.erasure());
+    }
   }
 
   /** Repeats a write-off, which changes nothing if the state has it. */

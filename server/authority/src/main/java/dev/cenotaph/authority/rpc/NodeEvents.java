@@ -17,14 +17,9 @@ public record NodeEvents(AuditLog audit) {
       return audit.record(batch);
     }
     List<Action> actions = batch.getActionsList().stream().map(a -> toAction(a, batch)).toList();
-    CompletableFuture<Void> done =
-        batch.getRefusalsCount() == 0
-            ? CompletableFuture.completedFuture(null)
-            : audit.record(batch.toBuilder().clearActions().build());
-    for (Action action : actions) {
-      done = done.thenCompose(recorded -> audit.record(action));
-    }
-    return done;
+    // Both are checked at once, so that the node hears of a bad event as its own mistake.
+    return CompletableFuture.allOf(
+        audit.record(batch.toBuilder().clearActions().build()), audit.recordAll(actions));
   }
 
   private static Action toAction(NodeAction sent, RefusalBatch batch) {

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.replication.Group;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,14 @@ final class Proposer {
    */
   private static final int ERASURE_BYTES_IN_FLIGHT = 160 << 10;
 
+  /** A slow authority gets less, down to this, so that its answers still come in time. */
+  private static final int LEAST_ERASURE_BYTES_IN_FLIGHT = 10 << 10;
+
+  /** Erasures that take longer than this halve the room in flight, and quicker ones add to it. */
+  private static final Duration SLOW = Duration.ofSeconds(2);
+
+  private static final Duration RETRY = Duration.ofMillis(50);
+
   private static final int OTHER_BYTES_IN_FLIGHT = 2 << 20;
   private static final int SHARD_BYTES_IN_FLIGHT = 1 << 20;
 
@@ -55,6 +65,8 @@ final class Proposer {
   private static final Duration STALE = Duration.ofSeconds(5);
 
   private record Proposal(Change change, long queuedAtNanos, CompletableFuture<Outcome> outcome) {}
+
+  private record Sent(List<Proposal> batch, long atNanos) {}
 
   private final Loop loop;
   private final Group group;
@@ -112,17 +124,20 @@ final class Proposer {
             .setMarkId(markIds.nextLong() | 1);
     batch.forEach(proposal -> command.addChanges(proposal.change));
     inFlight++;
+    Sent sent = new Sent(batch, loop.nanos());
     group
         .submit(command.build().toByteString())
-        .whenComplete((answer, failure) -> loop.execute(() -> finish(batch, answer, failure)));
+        .whenComplete((answer, failure) -> loop.execute(() -> finish(sent, answer, failure)));
   }
 
-  private void finish(List<Proposal> batch, ByteString encoded, @Nullable Throwable failure) {
+  private void finish(Sent sent, ByteString encoded, @Nullable Throwable failure) {
+    List<Proposal> batch = sent.batch;
     inFlight--;
     shards.release(batch);
     others.release(batch);
     if (failure != null) {
-      erasures.release(batch);
+      // The leader may still have the command, and a retry would only queue behind it.
+      releaseErasures(sent, group::catchUp);
       UnavailableException unknown =
           new UnavailableException("The authority could not confirm the change", failure);
       batch.forEach(proposal -> proposal.outcome.completeExceptionally(unknown));
@@ -132,11 +147,39 @@ final class Proposer {
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).outcome.complete(answer.getOutcomes(i));
     }
-    if (erasures.share(batch) > 0) {
-      applied
-          .apply(answer.getOutcomes(0).getRevision())
-          .whenComplete((reached, late) -> loop.execute(() -> erasures.release(batch)));
+    releaseErasures(sent, () -> applied.apply(answer.getOutcomes(0).getRevision()));
+  }
+
+  /** Erasures keep their room until they are out of the way, however long that takes. */
+  private void releaseErasures(Sent sent, Supplier<CompletableFuture<?>> outOfTheWay) {
+    if (erasures.share(sent.batch) == 0) {
+      return;
     }
+    outOfTheWay
+        .get()
+        .whenComplete(
+            (done, late) -> {
+              if (late == null) {
+                loop.execute(() -> paceErasures(sent));
+              } else {
+                loop.schedule(
+                    RETRY,
+                    () -> {
+                      erasures.dropStale();
+                      releaseErasures(sent, outOfTheWay);
+                    });
+              }
+            });
+  }
+
+  private void paceErasures(Sent sent) {
+    boolean slow = loop.nanos() - sent.atNanos > SLOW.toNanos();
+    erasures.resize(
+        Ints.constrainToRange(
+            slow ? erasures.size / 2 : erasures.size + LEAST_ERASURE_BYTES_IN_FLIGHT,
+            LEAST_ERASURE_BYTES_IN_FLIGHT,
+            ERASURE_BYTES_IN_FLIGHT));
+    erasures.release(sent.batch);
   }
 
   private static int cost(Change change) {
@@ -151,9 +194,16 @@ final class Proposer {
     /** The bytes that may yet be put in flight. The last change may overshoot. */
     private int room;
 
+    private int size;
+
     Lane(String what, int bytesInFlight) {
       budget = new Budget(QUEUE_BYTES, () -> UnavailableException.tooMany(what));
-      room = bytesInFlight;
+      resize(bytesInFlight);
+    }
+
+    void resize(int bytesInFlight) {
+      room += bytesInFlight - size;
+      size = bytesInFlight;
     }
 
     CompletableFuture<Outcome> add(Change change) {

@@ -161,7 +161,7 @@ public final class Catalog {
   }
 
   /** A request that was held is older than its tombstone. */
-  private long requestedAtMs(Entry entry) {
+  public long requestedAtMs(Entry entry) {
     return controls
         .holds()
         .request(entry.intent.getRequest())

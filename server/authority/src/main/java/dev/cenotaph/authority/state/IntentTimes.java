@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.core.Positions;
@@ -47,8 +48,12 @@ final class IntentTimes {
     return left.minus(Positions.range(number * STRETCH + 1, runEnd));
   }
 
+  /** A request that was held may be older than its entry by any amount. */
   private Range<Long> read(long number) {
-    return Range.encloseAll(
-        intents.apply((number - 1) * STRETCH + 1, STRETCH).stream().map(Intent::getAtMs).toList());
+    List<Intent> stretch = intents.apply((number - 1) * STRETCH + 1, STRETCH);
+    Range<Long> times = Range.encloseAll(Lists.transform(stretch, Intent::getAtMs));
+    return stretch.stream().anyMatch(intent -> intent.getRequest() != 0)
+        ? Range.closed(Long.MIN_VALUE, times.upperEndpoint())
+        : times;
   }
 }

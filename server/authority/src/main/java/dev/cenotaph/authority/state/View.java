@@ -93,6 +93,11 @@ public final class View {
     return new View(this, watcher);
   }
 
+  /** Where the fence log ended at the last recovery, or 0. */
+  public long recoveredAt() {
+    return epoch.position();
+  }
+
   /** Returns a position that the reader will show as an erasure's or a reopening's. */
   public long show(long position) {
     watcher.accept(position);

@@ -1,11 +1,12 @@
 package dev.cenotaph.authority.webhooks;
 
+import static dev.cenotaph.authority.webhooks.Retries.FIRST_BACKOFF_MS;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.webhooks.Sender.Result;
@@ -14,15 +15,14 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.config.Webhook;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,34 +34,32 @@ final class DeliveryWorker implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryWorker.class);
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final int IN_FLIGHT = 16;
-  private static final long FIRST_BACKOFF_MS = 1000;
-  private static final int MAX_DOUBLINGS = 9;
 
   /** After this many failures in a row the endpoint counts as down, and is only probed. */
   private static final int FAILURES_WHEN_DOWN = 64;
 
   private static final int MAX_PROBE_DOUBLINGS = 3;
 
-  /** No further message is tried while this many are failing. */
-  private static final int MAX_FAILING = 10_000;
-
-  private record Failing(int failures, long dueAtMs) {}
-
   private final Webhook endpoint;
   private final Controls controls;
   private final Sender sender;
   private final Counter failures;
-  private final Map<Message.Key, Failing> failing = new HashMap<>();
+  private final Function<Positions, Map<Long, Long>> acknowledgedAtMs;
+  private final Retries retries = new Retries();
   private final Reversals reversals = new Reversals();
   private final Stopwatch uptime = Stopwatch.createStarted();
   private long startedAtMs;
   private String lastError = "";
   private long failuresInARow;
   private long restsUntilMs;
-  private boolean gone;
   private long turn;
 
-  DeliveryWorker(Webhook endpoint, Controls controls, Node node) {
+  DeliveryWorker(
+      Webhook endpoint,
+      Controls controls,
+      Function<Positions, Map<Long, Long>> acknowledgedAtMs,
+      Node node) {
+    this.acknowledgedAtMs = acknowledgedAtMs;
     this.endpoint = endpoint;
     this.controls = controls;
     sender = new Sender(endpoint, node.config().cluster().id());
@@ -71,9 +69,9 @@ final class DeliveryWorker implements Runnable {
   @Override
   public void run() {
     try {
-      while (!gone) {
+      while (true) {
         if (!controls.leads()) {
-          failing.clear();
+          retries.clear();
         }
         if (!controls.leads() || uptimeMs() < restsUntilMs || !round()) {
           Thread.sleep(IDLE.toMillis());
@@ -87,20 +85,14 @@ final class DeliveryWorker implements Runnable {
   /** Returns whether it made progress, in which case there may be more to do at once. */
   private boolean round() throws InterruptedException {
     long now = uptimeMs();
-    Set<Message.Key> resting =
-        Set.copyOf(Maps.filterValues(failing, one -> one.dueAtMs > now).keySet());
+    Map<Feed, Retries.Share> shares = retries.shares(now);
     long from = turn;
     try {
       Outbox.Round round =
-          controls.read(view -> new Outbox(view, endpoint).next(resting, from, reversals)).get();
+          controls.read(view -> new Outbox(view, endpoint).next(shares, from, reversals)).get();
       turn = round.turn();
-      if (failing.size() >= MAX_FAILING) {
-        // Those that are due but not on offer must not keep out those that are.
-        Set<Message.Key> offered = Set.copyOf(Lists.transform(round.messages(), Message::key));
-        failing.keySet().removeIf(key -> !resting.contains(key) && !offered.contains(key));
-      }
       Deliveries.Builder after = round.passed().toBuilder();
-      boolean delivered = deliver(round.messages(), after);
+      boolean delivered = deliver(dated(round.messages()), after);
       Deliveries next = withStatus(after);
       Deliveries saved =
           controls
@@ -117,18 +109,33 @@ final class DeliveryWorker implements Runnable {
     }
   }
 
+  /** The fence log has only the time of a request, and its acknowledgement may be much later. */
+  private List<Message> dated(List<Message> messages) {
+    long[] ids =
+        messages.stream()
+            .filter(Message::followsAcknowledgement)
+            .mapToLong(message -> message.key().number())
+            .toArray();
+    Map<Long, Long> times = acknowledgedAtMs.apply(Positions.of(ids));
+    return messages.stream()
+        .map(
+            message ->
+                message.followsAcknowledgement()
+                    ? message.notBefore(requireNonNull(times.get(message.key().number())))
+                    : message)
+        .toList();
+  }
+
   private boolean deliver(List<Message> messages, Deliveries.Builder done)
       throws InterruptedException, ExecutionException {
     boolean any = false;
-    // A message that has not failed yet makes the best probe, since the endpoint may only dislike
-    // the others.
+    Stream<Message> probe =
+        down() && !messages.isEmpty()
+            ? Stream.of(retries.probe(messages, failuresInARow))
+            : Stream.empty();
     Iterator<Message> due =
-        Iterators.filter(
-            messages.stream()
-                .sorted(Comparator.comparing(message -> failing.containsKey(message.key())))
-                .iterator(),
-            message -> failing.size() < MAX_FAILING || failing.containsKey(message.key()));
-    while (due.hasNext() && !gone && uptimeMs() >= restsUntilMs && controls.leads()) {
+        Stream.concat(probe, retries.inOrder(messages).stream()).distinct().iterator();
+    while (due.hasNext() && uptimeMs() >= restsUntilMs && controls.leads()) {
       List<Message> window = ImmutableList.copyOf(Iterators.limit(due, down() ? 1 : IN_FLIGHT));
       List<CompletableFuture<Result>> results = window.stream().map(sender::send).toList();
       for (int i = 0; i < window.size(); i++) {
@@ -137,7 +144,6 @@ final class DeliveryWorker implements Runnable {
         if (result.error() == null) {
           any = true;
           failuresInARow = 0;
-          failing.remove(key);
           key.feed().add(done, Positions.of(key.number()));
         } else {
           failed(key, result);
@@ -160,35 +166,24 @@ final class DeliveryWorker implements Runnable {
   }
 
   private void failed(Message.Key key, Result result) {
-    long now = uptimeMs();
-    int earlier = failing.getOrDefault(key, new Failing(0, 0)).failures;
-    long backoffMs = FIRST_BACKOFF_MS << Math.min(earlier, MAX_DOUBLINGS);
-    long jitterMs = ThreadLocalRandom.current().nextLong(backoffMs / 4);
-    if (failing.isEmpty()) {
+    if (retries.isEmpty()) {
       LOG.warn("Webhook {} is failing: {}", endpoint.name(), result.error());
     }
-    failing.put(key, new Failing(earlier + 1, now + backoffMs + jitterMs));
+    retries.failed(key, uptimeMs());
     failures.increment();
     failuresInARow++;
     rest(result.rest().toMillis());
-    gone |= result.gone();
     lastError = Strings.nullToEmpty(result.error());
   }
 
   private Deliveries withStatus(Deliveries.Builder done) {
-    // Another leader may have delivered some of them meanwhile.
-    failing.keySet().removeIf(key -> key.feed().done(done.build()).contains(key.number()));
-    if (gone) {
-      return done.setLastError("Status 410: stopped until a restart or a new leader")
-          .clearRetryAtMs()
-          .build();
-    }
-    if (failing.isEmpty()) {
+    retries.forget(done.build());
+    OptionalLong dueAtMs = retries.nextDueAtMs();
+    if (dueAtMs.isEmpty()) {
       return done.clearLastError().clearRetryAtMs().build();
     }
-    long dueAtMs = failing.values().stream().mapToLong(Failing::dueAtMs).min().orElseThrow();
     return done.setLastError(lastError)
-        .setRetryAtMs(timeOfDay(Math.max(dueAtMs, restsUntilMs)))
+        .setRetryAtMs(timeOfDay(Math.max(dueAtMs.getAsLong(), restsUntilMs)))
         .build();
   }
 

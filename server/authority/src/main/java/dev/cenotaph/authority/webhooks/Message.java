@@ -25,6 +25,15 @@ record Message(Key key, String type, long atMs, Map<String, ?> data) {
     return "msg_" + Hashing.sha256().hashString(identity, UTF_8).toString().substring(0, 32);
   }
 
+  /** Whether the number is an erasure's id, and the event cannot precede its acknowledgement. */
+  boolean followsAcknowledgement() {
+    return key.feed == Feed.ACKNOWLEDGED || key.feed == Feed.COMPLETED;
+  }
+
+  Message notBefore(long epochMs) {
+    return new Message(key, type, Math.max(atMs, epochMs), data);
+  }
+
   String body() {
     Body body = new Body(type, Instant.ofEpochMilli(atMs).toString(), new TreeMap<>(data));
     return Io.call(() -> Json.MAPPER.writeValueAsString(body));

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.webhooks;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.authority.api.RetainedView;
 import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.state.Catalog;
@@ -24,8 +26,6 @@ import java.util.stream.Stream;
 
 /** Works out, from one view, the next messages to send to an endpoint. */
 final class Outbox {
-  private static final int MESSAGES_PER_FEED = 256;
-
   /** Open erasures looked at in one round. The rounds take turns over a longer backlog. */
   private static final int OPEN_PER_ROUND = 2048;
 
@@ -78,19 +78,12 @@ final class Outbox {
   }
 
   /** The next round, which leaves out the messages that are resting after a failure. */
-  Round next(Set<Message.Key> resting, long turn, Reversals reversals) {
-    Function<Feed, Positions> due =
-        feed ->
-            owed(feed)
-                .minus(
-                    Positions.of(
-                        resting.stream()
-                            .filter(key -> key.feed() == feed)
-                            .mapToLong(Message.Key::number)
-                            .toArray()));
-    Positions events = due.apply(Feed.EVENTS).lowest(MESSAGES_PER_FEED);
+  Round next(Map<Feed, Retries.Share> shares, long turn, Reversals reversals) {
+    Function<Feed, Retries.Share> share = feed -> requireNonNull(shares.get(feed));
+    Function<Feed, Positions> due = feed -> owed(feed).minus(share.apply(feed).resting());
+    Positions events = share.apply(Feed.EVENTS).choose(owed(Feed.EVENTS));
     offer(Feed.EVENTS, events, view.controls().events(events).stream().flatMap(this::of));
-    Positions lapses = due.apply(Feed.LAPSES).lowest(MESSAGES_PER_FEED);
+    Positions lapses = share.apply(Feed.LAPSES).choose(owed(Feed.LAPSES));
     offer(
         Feed.LAPSES,
         lapses,
@@ -103,9 +96,10 @@ final class Outbox {
     // acknowledgement.
     Positions told = due.apply(Feed.COMPLETED).intersect(Feed.ACKNOWLEDGED.done(done));
     Positions unsorted = passOverEarlier();
-    Positions fences = due.apply(Feed.ACKNOWLEDGED).minus(unsorted).lowest(MESSAGES_PER_FEED);
+    Positions fences =
+        share.apply(Feed.ACKNOWLEDGED).choose(owed(Feed.ACKNOWLEDGED).minus(unsorted));
     offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(Outbox::acknowledged));
-    long nextTurn = offerCompleted(told, turn);
+    long nextTurn = offerCompleted(told, turn, share.apply(Feed.COMPLETED));
     if (owed(Feed.REVERSALS).isEmpty()) {
       reversals.next(catalog, done).ifPresent(passed::setReversal);
     } else if (!due.apply(Feed.REVERSALS).isEmpty()) {
@@ -138,13 +132,13 @@ final class Outbox {
     return left.minus(next);
   }
 
-  private long offerCompleted(Positions told, long turn) {
+  private long offerCompleted(Positions told, long turn, Retries.Share share) {
     Positions unsettled = catalog.unsettled();
     Positions waiting = told.intersect(unsettled).minus(Positions.range(1, turn));
     Positions open = waiting.lowest(OPEN_PER_ROUND);
     long[] complete =
         catalog.entries(open).stream().filter(catalog::isComplete).mapToLong(Entry::id).toArray();
-    Positions ready = told.minus(unsettled).plus(Positions.of(complete)).lowest(MESSAGES_PER_FEED);
+    Positions ready = share.choose(told.minus(unsettled).plus(Positions.of(complete)));
     offer(
         Feed.COMPLETED,
         ready,

@@ -26,8 +26,9 @@ final class Reversals {
         reversal.getToPartial() ? "erasures.partial_again" : "erasures.complete_again",
         reversal.getAtMs(),
         Map.of(
+            // A restore of the authority takes the number back, and not the time.
             "sequence",
-            reversal.getNumber(),
+            reversal.getAtMs(),
             "erasure_ids",
             Positions.from(reversal.getErasures()).stream().mapToObj(Long::toString).toList()));
   }
@@ -53,7 +54,7 @@ final class Reversals {
     return Optional.of(
         Reversal.newBuilder()
             .setNumber(done.getReversal().getNumber() + 1)
-            .setAtMs(System.currentTimeMillis())
+            .setAtMs(Math.max(System.currentTimeMillis(), done.getReversal().getAtMs() + 1))
             .setToPartial(toPartial)
             .setErasures((toPartial ? turned : back).toMessage())
             .setPartial((toPartial ? partial.plus(turned) : partial.minus(back)).toMessage())

@@ -28,7 +28,6 @@ final class Sender {
   private static final Duration LONGEST_REST = Duration.ofHours(1);
   private static final Duration OVERLOADED_REST = Duration.ofSeconds(5);
   private static final Set<Integer> OVERLOADED = Set.of(429, 502, 504);
-  private static final int GONE = 410;
 
   /**
    * How an attempt ended.
@@ -36,7 +35,7 @@ final class Sender {
    * @param error null if the message was accepted
    * @param rest how long the endpoint asks to be left alone
    */
-  record Result(@Nullable String error, Duration rest, boolean gone) {}
+  record Result(@Nullable String error, Duration rest) {}
 
   private final Webhook endpoint;
   private final String clusterId;
@@ -77,8 +76,7 @@ final class Sender {
         .exceptionally(
             failure -> {
               call.cancel(true);
-              return new Result(
-                  "No answer: " + Throwables.getRootCause(failure), Duration.ZERO, false);
+              return new Result("No answer: " + Throwables.getRootCause(failure), Duration.ZERO);
             });
   }
 
@@ -103,7 +101,7 @@ final class Sender {
   private static Result judge(HttpResponse<Void> response) {
     int status = response.statusCode();
     if (status / 100 == 2) {
-      return new Result(null, Duration.ZERO, false);
+      return new Result(null, Duration.ZERO);
     }
     Duration rest =
         response
@@ -111,6 +109,6 @@ final class Sender {
             .firstValue("retry-after")
             .flatMap(header -> retryAfter(header, Instant.now()))
             .orElse(OVERLOADED.contains(status) ? OVERLOADED_REST : Duration.ZERO);
-    return new Result("Status " + status, Comparators.min(rest, LONGEST_REST), status == GONE);
+    return new Result("Status " + status, Comparators.min(rest, LONGEST_REST));
   }
 }

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Node;
@@ -16,7 +17,9 @@ import io.micrometer.core.instrument.Gauge;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a delivery worker for each configured endpoint, and shows the status of each. */
@@ -33,7 +36,9 @@ public final class Webhooks implements Consumer<Routes>, AutoCloseable {
       @Nullable String lastError,
       @Nullable String retryAt) {}
 
-  public Webhooks(Node node, Controls controls) {
+  /** {@code acknowledgedAtMs} gives a time for each of some erasures, and may block. */
+  public Webhooks(
+      Node node, Controls controls, Function<Positions, Map<Long, Long>> acknowledgedAtMs) {
     this.controls = controls;
     endpoints = node.config().webhooks();
     for (Webhook endpoint : endpoints) {
@@ -44,7 +49,9 @@ public final class Webhooks implements Consumer<Routes>, AutoCloseable {
           .tag("endpoint", endpoint.name())
           .register(node.meters());
       workers.add(
-          new Thread(new DeliveryWorker(endpoint, controls, node), "webhook-" + endpoint.name()));
+          new Thread(
+              new DeliveryWorker(endpoint, controls, acknowledgedAtMs, node),
+              "webhook-" + endpoint.name()));
     }
     workers.forEach(Thread::start);
   }

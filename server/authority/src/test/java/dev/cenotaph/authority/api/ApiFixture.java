@@ -51,6 +51,7 @@ final class ApiFixture implements AutoCloseable {
   final LocalGroup auditGroup;
   final AuthorityNode authority;
   final AuditLog audit;
+  final ProofApi proof;
   final int port;
   final NodeConfig config;
 
@@ -90,7 +91,7 @@ final class ApiFixture implements AutoCloseable {
             new AuthorityNode.Loops(loop, loop));
     audit = new AuditLog(refusals, auditGroup, loop);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));
-    ProofApi proof = own(new ProofApi("test", authority.operations(), audit));
+    proof = own(new ProofApi("test", authority.operations(), audit));
     port = own(HttpServer.start(node, authority.operations()::ready, api.andThen(proof))).port();
     while (!authority.operations().ready()) {
       Thread.sleep(10);

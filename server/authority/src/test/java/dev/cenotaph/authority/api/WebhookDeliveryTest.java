@@ -10,11 +10,15 @@ import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Webhook;
+import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -26,6 +30,8 @@ class WebhookDeliveryTest extends ApiTest {
   private final List<String> accepted = new CopyOnWriteArrayList<>();
   private final List<String> rejected = new CopyOnWriteArrayList<>();
   private volatile Predicate<String> accepts = message -> true;
+  private final Map<String, Instant> times = new ConcurrentHashMap<>();
+  private volatile int rejection = 400;
   private HttpServer receiver;
   private Webhooks webhooks;
 
@@ -46,6 +52,50 @@ class WebhookDeliveryTest extends ApiTest {
     api.post("/v1/erasures", "{'subject': 'ann'}");
 
     awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
+  void aLongRunOfRejectedMessagesHoldsUpNoLaterOne() throws Exception {
+    accepts = message -> !message.contains("stubborn");
+    deliverSince(0);
+    List<String> subjects = IntStream.range(0, 1000).mapToObj(i -> "'stubborn" + i + "'").toList();
+    api.post("/v1/erasures/batch", "{'subjects': " + subjects + "}");
+    await().atMost(Duration.ofSeconds(50)).until(() -> rejected.size() >= 64);
+
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+
+    awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
+  void anEndpointThatOnceAnswersGoneStillGetsEverything() throws Exception {
+    rejection = 410;
+    accepts = message -> !rejected.isEmpty();
+    deliverSince(0);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    await().atMost(Duration.ofSeconds(50)).until(() -> !rejected.isEmpty());
+
+    api.post("/v1/erasures", "{'subject': 'bob'}");
+
+    awaitAccepted("erasure.acknowledged bob");
+    awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
+  void anAcknowledgementThatWaitedForALeaseHasTheCertificatesTime() throws Exception {
+    deliverSince(0);
+    StartRequest.Builder start = StartRequest.newBuilder().setClusterId("test").setBootId(1);
+    api.authority.participants().start(start.setNode("ledger-0").setLeaseMs(1000).build()).join();
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    awaitAccepted("erasure.acknowledged ann");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    awaitAccepted("erasure.completed ann");
+
+    Instant certified =
+        Instant.parse(
+            api.get("/v1/erasures/1/certificate").json().findValue("acknowledged_at").asText());
+    assertThat(times.get("erasure.acknowledged ann")).isAfterOrEqualTo(certified);
+    assertThat(times.get("erasure.completed ann")).isAfterOrEqualTo(certified);
   }
 
   @Test
@@ -109,9 +159,10 @@ class WebhookDeliveryTest extends ApiTest {
                   + " "
                   + body.at("/data/subject").asText()
                   + body.at("/data/erasure_ids/0").asText();
+          times.put(message, Instant.parse(body.get("timestamp").asText()));
           boolean welcome = accepts.test(message);
           (welcome ? accepted : rejected).add(message);
-          call.sendResponseHeaders(welcome ? 204 : 400, -1);
+          call.sendResponseHeaders(welcome ? 204 : rejection, -1);
           call.close();
         });
     receiver.start();
@@ -119,6 +170,8 @@ class WebhookDeliveryTest extends ApiTest {
     Webhook desk = new Webhook("desk", url, List.of(Webhook.newSecret()), epochMs);
     webhooks =
         new Webhooks(
-            Node.of(api.config.withWebhooks(List.of(desk))), api.authority.operations().controls());
+            Node.of(api.config.withWebhooks(List.of(desk))),
+            api.authority.operations().controls(),
+            api.proof::acknowledgedAtMs);
   }
 }

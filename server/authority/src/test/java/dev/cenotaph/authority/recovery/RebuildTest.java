@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
@@ -160,6 +161,45 @@ class RebuildTest {
     Result result = found.disk("a", now).store("ledger-0", lost).recover(overruled);
 
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void aMissedStoresReopeningLiftsNoErasureThatFollowedTheRecovery() throws IOException {
+    Timeline lost = now.copy().erase("ann").reopen("ann");
+    now.recover().erase("ann");
+
+    Result result = found.disk("a", now).store("ledger-0", lost).recover();
+
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
+    assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
+  }
+
+  @Test
+  void norDoesOneThatOnlyAnExternalStoreHas() throws IOException {
+    found.mirrors.add(new Database(now.copy().erase("ann").reopen("ann").view()));
+    now.recover().erase("bo").erase("ann");
+
+    Result result = found.disk("a", now).store("ledger-0", now).recover();
+
+    assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void itDoesFollowAnErasureFromBeforeTheRecovery() throws IOException {
+    Timeline lost = now.erase("ann").copy().reopen("ann");
+
+    Result result = found.disk("a", now.recover()).store("ledger-0", lost).recover();
+
+    assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(3);
+    assertThat(holds(result).activeOn("ann")).isEmpty();
+  }
+
+  @Test
+  void aDeposedLeadersErasureIsLeftOutThoughItsDiskAloneSurvives() throws IOException {
+    Result result = found.disk("a", now.deposed().erase("ann")).store("ledger-0", now).recover();
+
+    boolean erased = result.state().view().subject("ann").getErased();
+    KnownBug.expectedToFail("recovery-limits", () -> assertThat(erased).isFalse());
   }
 
   @Test

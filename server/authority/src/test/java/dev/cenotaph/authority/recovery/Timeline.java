@@ -13,6 +13,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Fence;
@@ -81,6 +82,12 @@ final class Timeline implements AutoCloseable {
   Timeline elect() {
     term++;
     return this;
+  }
+
+  /** Begins a new era, as a recovery that found nothing more would. */
+  Timeline recover() {
+    apply(Change.newBuilder().setBy("olga").setRecover(Recover.newBuilder().setRevision(1L << 30)));
+    return control(Control.newBuilder().setConfirmHolds(true));
   }
 
   View view() {

@@ -20,6 +20,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Floods of erasures, on nodes that share one slow leader. */
 class ProposerTest {
@@ -43,6 +45,21 @@ class ProposerTest {
 
     assertThat(calls).allMatch(CompletableFuture::isDone);
     assertThat(leader.timedOut).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {250, 1000, 3000})
+  void aLeaderOfAnySpeedAnswersAFloodAndIsIdleSoonAfter(int subjectsPerSecond) {
+    leader.nanosPerSubject = 1_000_000_000 / subjectsPerSecond;
+    List<CompletableFuture<Outcome>> calls =
+        Stream.generate(CompletableFuture<Outcome>::new).limit(60).toList();
+    calls.forEach(call -> nodes.forEach(node -> insist(node, call)));
+
+    // Time for each call to be applied once for each node, and half as much again.
+    loop.pass(Duration.ofSeconds(450_000 / subjectsPerSecond));
+
+    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(60);
+    assertThat(leader.idleAtNanos).isLessThan(loop.nanos());
   }
 
   @Test
@@ -90,6 +107,10 @@ class ProposerTest {
 
     applied.completeExceptionally(new TimeoutException());
     loop.pass(Duration.ofSeconds(1));
+    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(5);
+
+    applied = CompletableFuture.completedFuture(true);
+    loop.pass(Duration.ofSeconds(1));
     assertThat(calls).allSatisfy(call -> assertThat(call).isCompleted());
   }
 
@@ -125,8 +146,7 @@ class ProposerTest {
 
   /** Applies 20,000 subjects a second, in order, even after a command's 5 s have run out. */
   private final class SlowLeader implements Group {
-    private static final long NANOS_PER_SUBJECT = 50_000;
-
+    private long nanosPerSubject = 50_000;
     private long idleAtNanos;
     private int timedOut;
 
@@ -135,7 +155,7 @@ class ProposerTest {
       idleAtNanos = Math.max(idleAtNanos, loop.nanos());
       Answer.Builder answer = Answer.newBuilder();
       for (Change change : Io.call(() -> Command.parseFrom(command)).getChangesList()) {
-        idleAtNanos += change.getErase().getSubjectsCount() * NANOS_PER_SUBJECT;
+        idleAtNanos += change.getErase().getSubjectsCount() * nanosPerSubject;
         Outcome.Builder outcome = answer.addOutcomesBuilder();
         if (change.hasStart()) {
           outcome.getStartedBuilder();
@@ -153,7 +173,12 @@ class ProposerTest {
 
     @Override
     public CompletableFuture<Void> catchUp() {
-      throw new UnsupportedOperationException();
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      loop.schedule(
+          Duration.ofNanos(Math.max(0, idleAtNanos - loop.nanos())), () -> done.complete(null));
+      loop.schedule(
+          Duration.ofSeconds(5), () -> done.completeExceptionally(new TimeoutException()));
+      return done;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.core.Positions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -35,5 +36,14 @@ class IntentTimesTest {
       leftOut += dropped.size();
     }
     assertThat(leftOut).isGreaterThan(200L * END / 10);
+  }
+
+  @Test
+  void aRequestThatWasHeldIsNotLeftOutOfAnEarlierSpan() {
+    Intent held = Intent.newBuilder().setAtMs(100).setRequest(1).build();
+    IntentTimes times = new IntentTimes((first, count) -> Collections.nCopies(count, held));
+
+    Positions all = Positions.range(1, END);
+    assertThat(times.narrow(all, END, Long.MIN_VALUE, 50)).isEqualTo(all);
   }
 }

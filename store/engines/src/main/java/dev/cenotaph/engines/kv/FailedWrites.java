@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Status;
 import org.rocksdb.TableFileCreationInfo;
+import org.rocksdb.TableFileCreationReason;
 
 /**
  * Ends the process when a table file cannot be written or synced. RocksDB would only turn
@@ -21,8 +22,16 @@ final class FailedWrites extends AbstractEventListener {
   @Override
   public void onTableFileCreated(TableFileCreationInfo file) {
     Status status = file.getStatus();
-    if (status.getCode() == Status.Code.IOError) {
+    if (isFatal(file.getReason(), status)) {
       Fatal.halt("Cannot write a table file", new IOException(status.getState()));
     }
+  }
+
+  /** A compaction that finds no room leaves its inputs whole, and the database goes on. */
+  static boolean isFatal(TableFileCreationReason reason, Status status) {
+    boolean onlyLacksRoom =
+        reason == TableFileCreationReason.COMPACTION
+            && status.getSubCode() == Status.SubCode.NoSpace;
+    return status.getCode() == Status.Code.IOError && !onlyLacksRoom;
   }
 }

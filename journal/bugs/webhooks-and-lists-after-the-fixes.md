@@ -1,0 +1,35 @@
+# Three small faults that the fixes of webhooks and calls had caused
+
+## Found by
+
+An independent tester who tried to break the fixes of the authority.
+
+## How it showed
+
+A request that had been held showed its own time in a list, but was filtered by its tombstone's, so `older_than_s` missed it. After
+a restore of the authority, the `sequence` of `erasures.*` messages went 1, 2, 1, 2. While 32 to 64 callers kept asking to erase one
+held subject, lifting the hold took 2.6 to 18 s.
+
+## Cause
+
+Only the displayed time had been changed. The sequence was a counter in the restored state. Each repeated erasure overtakes a lift
+that is under way, which is then sent again.
+
+## Fix
+
+The filter uses the request's time, and a stretch of the log with such a request is never skipped as too new. The sequence is now
+the message's time in milliseconds, and at least one more than the last. The slow lift stays: it always succeeded, and it is the
+price of letting no abandoned lift land.
+
+## Test
+
+`IntentTimesTest.aRequestThatWasHeldIsNotLeftOutOfAnEarlierSpan` and `ReversalsTest`.
+
+## Cost
+
+A list by age reads more of the log where requests were held. The sequence can still go back if a restore and a clock that is behind
+coincide.
+
+## What failed
+
+Letting the counter leap at a recovery was dropped, because every lower number counts as a message that is owed.
