@@ -56,6 +56,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- One class at a time for every eight cores, each with a server of its own. -->
+          <forkCount>0.125C</forkCount>
           <!-- So that the reason for a skip is seen. -->
           <redirectTestOutputToFile>false</redirectTestOutputToFile>
         </configuration>

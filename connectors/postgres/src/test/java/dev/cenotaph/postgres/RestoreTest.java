@@ -156,4 +156,15 @@ class RestoreTest extends AttachedBank {
     assertThat(sql(client, "SELECT name FROM accounts WHERE customer = 'bo'")).hasSize(1);
     assertThat(refusals()).containsExactly("bo UNVERIFIED 1 1");
   }
+
+  @Test
+  void aWriteFromBeforeARestoreIsToldToRetryAndNotRefusedOffTheRecord() throws Exception {
+    server.dump();
+    server.newDatabase();
+    Connection early = connect("app");
+    sql(early, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    server.restoreIntoDatabase();
+
+    assertFails("40001", early, "INSERT INTO notes VALUES ('bo', 'x')");
+  }
 }
