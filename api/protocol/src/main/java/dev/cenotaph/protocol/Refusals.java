@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import io.grpc.Status;
+import java.util.Objects;
+import java.util.Optional;
 
 /** What the audit log asks of a batch of refusals. */
 public final class Refusals {
@@ -26,5 +29,13 @@ public final class Refusals {
           refusal.getSequence() >= 1 && refusal.getSequence() < Long.MAX_VALUE,
           "A refusal's sequence number is out of range");
     }
+  }
+
+  /** Why the authority will never take a batch, or empty if this failure may pass. */
+  public static Optional<String> objectionIn(Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    return status.getCode() == Status.Code.INVALID_ARGUMENT
+        ? Optional.of(Objects.toString(status.getDescription(), ""))
+        : Optional.empty();
   }
 }

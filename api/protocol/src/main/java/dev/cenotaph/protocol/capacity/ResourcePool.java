@@ -128,6 +128,7 @@ public final class ResourcePool {
     private long kept;
     private long buffered;
     private boolean closed;
+    private boolean large;
 
     // Guarded by this claim, so that a small read takes the pool's lock as seldom as it can.
     private boolean waitsForCaller;
@@ -153,6 +154,7 @@ public final class ResourcePool {
           makeRoom();
           return false;
         }
+        large = size == Size.LARGE;
         hold(amount);
         return true;
       }
@@ -291,7 +293,7 @@ public final class ResourcePool {
 
   private void admitWaiters() {
     long now = System.nanoTime();
-    for (Map.Entry<Line, Deque<Waiter>> next; (next = nextLine()) != null; ) {
+    for (Map.Entry<Line, Deque<Waiter>> next; (next = nextLine(now)) != null; ) {
       Deque<Waiter> line = next.getValue();
       Waiter waiter =
           now - line.getFirst().sinceNanos < BACKLOG_NANOS ? line.removeFirst() : line.removeLast();
@@ -302,6 +304,7 @@ public final class ResourcePool {
       if (waiter.claim.closed) {
         refuse(waiter);
       } else {
+        waiter.claim.large = next.getKey().size == Size.LARGE;
         waiter.claim.set(Math.min(waiter.amount, capacity / 4), waiter.claim.buffered);
         RESUMER.execute(() -> waiter.turn.complete(null));
       }
@@ -312,12 +315,15 @@ public final class ResourcePool {
    * Chooses among the queues that may proceed: first by the owner that holds least, then the
    * newest.
    */
-  private Map.@Nullable Entry<Line, Deque<Waiter>> nextLine() {
+  private Map.@Nullable Entry<Line, Deque<Waiter>> nextLine(long now) {
     Map.Entry<Line, Deque<Waiter>> best = null;
     long least = Long.MAX_VALUE;
     long newest = 0;
     for (Map.Entry<Line, Deque<Waiter>> entry : lines.entrySet()) {
       Line line = entry.getKey();
+      if (isStarved(line, now - entry.getValue().getFirst().sinceNanos)) {
+        return entry;
+      }
       if (hasRoom(line.owner, line.size, 0)) {
         long holds = heldBy.getOrDefault(line.owner, 0L);
         long since = entry.getValue().getLast().sinceNanos;
@@ -329,6 +335,16 @@ public final class ResourcePool {
       }
     }
     return best;
+  }
+
+  /** Whether only its owner's small calls have long kept a large one out. It then goes next. */
+  private boolean isStarved(Line line, long waitedNanos) {
+    return line.size == Size.LARGE
+        && waitedNanos >= BACKLOG_NANOS
+        && held < capacity * Size.LARGE.poolSixteenths / 16
+        && !hasRoom(line.owner, Size.LARGE, 0)
+        && hasRoom(line.owner, Size.SMALL, 0)
+        && holders.stream().noneMatch(claim -> claim.large && claim.owner.equals(line.owner));
   }
 
   private void refuse(Waiter waiter) {

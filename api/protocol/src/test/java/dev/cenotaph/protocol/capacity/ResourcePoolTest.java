@@ -31,6 +31,23 @@ class ResourcePoolTest {
   }
 
   @Test
+  void anOwnersSmallCallsDoNotStarveItsLargeOne() throws Exception {
+    Claim small = claim("ann");
+    assertThat(small.tryHold(1, SMALL)).isTrue();
+    while (claim("ann").tryHold(1, SMALL)) {}
+    CompletableFuture<Void> large = claim("ann").await(100, LARGE);
+
+    while (!large.isDone()) {
+      Thread.sleep(20);
+      small.close();
+      small = claim("ann");
+      small.tryHold(1, SMALL);
+    }
+
+    assertThat(large).isCompleted();
+  }
+
+  @Test
   void theOwnerWhoHoldsLeastGoesFirst() throws Exception {
     fill("ann");
     List<Claim> bobs = fill("bob");

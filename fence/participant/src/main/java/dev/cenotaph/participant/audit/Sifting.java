@@ -7,7 +7,6 @@ import dev.cenotaph.protocol.Refusals;
 import dev.cenotaph.protocol.v1.NodeAction;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
-import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -59,10 +58,9 @@ final class Sifting {
         .thenApply(reply -> Optional.<String>empty())
         .exceptionallyCompose(
             failure -> {
-              Status status = Status.fromThrowable(failure);
-              return status.getCode() == Status.Code.INVALID_ARGUMENT
-                  ? CompletableFuture.completedFuture(
-                      Optional.of(Strings.nullToEmpty(status.getDescription())))
+              Optional<String> objection = Refusals.objectionIn(failure);
+              return objection.isPresent()
+                  ? CompletableFuture.completedFuture(objection)
                   : CompletableFuture.failedFuture(failure);
             });
   }
