@@ -30,8 +30,4 @@ Scattered parked positions still cost a range each, as they already do in the no
 
 My first test passed its check on the old code, because the healthy subjects arrived before the bound was reached.
 
-## Still open
-
-An independent tester found that 8,000 failing PostgreSQL erasures delay a healthy one by 32 to 38 s, and by 24 to 30 s on 0.2.0. A new erasure shares its pass
-with up to 255 of the backlog, and each failing call is halved within that pass. There was no time for a fix.
-`SagaTest.aNewErasureDoesNotShareItsPassWithFailingOnes` is expected to fail.
+Failing erasures also [delayed healthy ones](known-19-failing-erasures-delay-others.md).

@@ -35,4 +35,4 @@ A slow authority takes erasures in smaller steps. Not measured.
 ## What failed
 
 Two changes were written and left out, because their tests did not pass in time. One checked the registry before taking a peer's
-refusals. The other ended a halting process that cannot start its stand-by shell; a test showed that such a process can hang.
+refusals. The other ended a halting process that cannot start its stand-by shell; that is [fixed another way](halt-with-no-file-left.md).

@@ -32,7 +32,7 @@ public final class RedisStore implements SharedStore {
   private final KeyPattern pattern;
   private final RedisEngine engine;
   private final KeyScan scan;
-  private final ListedKeys listedKeys = new ListedKeys();
+  private final ListedKeys listedKeys;
   private final RedisConfig config;
 
   private RedisStore(Server server, RedisConfig config) {
@@ -41,6 +41,7 @@ public final class RedisStore implements SharedStore {
     pattern = config.keys();
     engine = new RedisEngine(server, pattern);
     scan = new KeyScan(server, pattern);
+    listedKeys = new ListedKeys(server, pattern);
   }
 
   /** Starts a node's agent for the database. */
@@ -112,24 +113,20 @@ public final class RedisStore implements SharedStore {
   public RowPage list(String subject, String cursor, int limit) throws IOException {
     checkArgument(cursor.matches("\\d{0,18}"), "The cursor is malformed");
     RowPage.Builder rows = RowPage.newBuilder();
-    String at = cursor.isEmpty() ? Server.START : cursor;
     long bytes = 0;
     int steps = 0;
-    ListedKeys.Page listed = listedKeys.from(subject, at);
+    ListedKeys.Walk walk = listedKeys.from(subject, cursor.isEmpty() ? Server.START : cursor);
     do {
-      Server.Page page = server.scan(at, pattern.covering(subject), Server.stride(limit, steps));
-      for (String name : page.names()) {
-        Row row = subject.equals(pattern.subjectOf(name)) ? row(subject, name).orElse(null) : null;
-        if (row != null && listed.add(name)) {
+      for (String name : walk.next(Server.stride(limit, steps))) {
+        Row row = row(subject, name).orElse(null);
+        if (row != null) {
           bytes += row.getSize();
           rows.addRows(bytes > Limits.VALUE_BYTES ? row.toBuilder().clearValue().build() : row);
         }
       }
-      at = page.next();
-    } while (!at.equals(Server.START) && rows.getRowsCount() <= limit / 2 && ++steps < PAGE_STEPS);
-    if (!at.equals(Server.START)) {
-      listed.endAt(at);
-      rows.setNext(at);
+    } while (!walk.ended() && rows.getRowsCount() <= limit / 2 && ++steps < PAGE_STEPS);
+    if (!walk.ended()) {
+      rows.setNext(walk.pause());
     }
     return rows.build();
   }

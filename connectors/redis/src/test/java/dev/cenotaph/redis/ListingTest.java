@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
@@ -78,6 +77,52 @@ class ListingTest extends CacheFixture {
 
   @Test
   void noKeyIsListedTwiceWhenTheServerShrinksItsTable() throws Exception {
+    List<RowPage> pages = pagesAmongACrowd();
+    shrinkTable();
+
+    for (int i = 1; i < pages.size(); i++) {
+      assertThat(store.list("ann", pages.get(i - 1).getNext(), 8).getRowsList())
+          .noneMatch(pages.get(i - 1).getRowsList()::contains);
+    }
+  }
+
+  /** An agent that has just taken over has no memory, nor has one that listed many keys since. */
+  @Test
+  void anAgentThatCannotRememberWhatWasListedFailsOnlyIfTheTableHasShrunk() throws Exception {
+    List<RowPage> pages = pagesAmongACrowd();
+    List<RowPage> pauses =
+        pages.stream()
+            .filter(page -> page.getRowsCount() > 0 && !page.getNext().isEmpty())
+            .toList();
+    shrinkTable();
+    store.close();
+    store = server.takeCharge();
+
+    int failed = 0;
+    for (RowPage page : pauses) {
+      try {
+        assertThat(store.list("ann", page.getNext(), 8).getRowsList())
+            .noneMatch(page.getRowsList()::contains);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Start again");
+        failed++;
+      }
+    }
+    assertThat(failed).isPositive();
+  }
+
+  @Test
+  void aSubjectWithMoreKeysThanAreRememberedIsListedWhole() throws Exception {
+    String script = "for i = 1, 12000 do redis.call('SET', 'user:bob:' .. i, 'v') end";
+    server.raw(redis -> redis.eval(script));
+
+    assertThat(listAll("bob", 1000))
+        .extracting(Row::getKey)
+        .hasSize(12_000)
+        .doesNotHaveDuplicates();
+  }
+
+  private List<RowPage> pagesAmongACrowd() throws IOException {
     addCrowd();
     for (int i = 0; i < 250; i++) {
       pool.set("user:ann:" + i, "v");
@@ -86,28 +131,12 @@ class ListingTest extends CacheFixture {
     while (!Iterables.getLast(pages).getNext().isEmpty()) {
       pages.add(store.list("ann", Iterables.getLast(pages).getNext(), 8));
     }
-    forCrowd("'DEL', name");
-    await().atMost(Duration.ofMinutes(1)).until(this::tableIsSmall);
-
-    for (int i = 1; i < pages.size(); i++) {
-      assertThat(store.list("ann", pages.get(i - 1).getNext(), 8).getRowsList())
-          .noneMatch(pages.get(i - 1).getRowsList()::contains);
-    }
+    return pages;
   }
 
-  /** How far SCAN goes back depends on the server's version, so the test plays the server. */
-  @Test
-  void norWhenThousandsOfTheSubjectsOwnKeysGoBetweenTwoPages() {
-    ListedKeys listed = new ListedKeys();
-    ListedKeys.Page page = listed.from("bob", "0");
-    for (int i = 0; i < 9000; i++) {
-      page.add("user:bob:" + i);
-    }
-    page.endAt("8");
-    ListedKeys.Page next = listed.from("bob", "8");
-    assertThat(next.add("user:bob:8999")).isFalse();
-
-    KnownBug.expectedToFail("known-17", () -> assertThat(next.add("user:bob:0")).isFalse());
+  private void shrinkTable() {
+    forCrowd("'DEL', name");
+    await().atMost(Duration.ofMinutes(1)).until(this::tableIsSmall);
   }
 
   private boolean tableIsSmall() {

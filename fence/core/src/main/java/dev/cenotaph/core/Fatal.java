@@ -1,6 +1,8 @@
 package dev.cenotaph.core;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,12 +12,26 @@ public final class Fatal {
   private static final int EXIT_CODE = 70;
 
   /**
-   * A watchdog command. Its input closes when this process exits, and if that takes more than a
-   * second, it kills this process.
+   * A watchdog command. Its input closes when this process exits. If that takes more than a second
+   * after a line has come, or if it cannot start the program that waits, it kills this process.
    */
-  private static final String KILLER = "timeout 1 cat || kill -9 $PPID";
+  private static final String KILLER =
+      "read -r line || exit; trap 'kill -9 $PPID' EXIT; timeout 1 cat && trap - EXIT";
+
+  private static @Nullable Process killer;
 
   private Fatal() {}
+
+  /**
+   * Starts the process that stands by for a halt, unless it is running. A node calls this as it
+   * starts, since whatever makes it halt may leave it no file, memory or process id for that.
+   */
+  public static synchronized Process standBy() throws IOException {
+    if (killer == null || !killer.isAlive()) {
+      killer = new ProcessBuilder("/bin/sh", "-c", KILLER).start();
+    }
+    return killer;
+  }
 
   public static void halt(String why, Throwable cause) {
     try {
@@ -32,7 +48,9 @@ public final class Fatal {
    */
   public static void halt(int exitCode) {
     try {
-      new ProcessBuilder("/bin/sh", "-c", KILLER).start();
+      OutputStream input = standBy().getOutputStream();
+      input.write('\n');
+      input.flush();
     } catch (IOException e) {
       LOG.warn("Nothing will kill this process if it cannot exit", e);
     } finally {

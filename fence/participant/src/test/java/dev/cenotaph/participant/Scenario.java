@@ -68,7 +68,7 @@ abstract class Scenario {
   final List<Row> rows = new ArrayList<>();
   final Set<String> sweeperSkips = new HashSet<>();
   final Set<String> sweeperFailsOn = new HashSet<>();
-  private int failedSweeps;
+  int failedSweeps;
   int failedSweepsAtFirstCount = -1;
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
@@ -122,12 +122,16 @@ abstract class Scenario {
   }
 
   private long[] count(List<Target> targets) {
-    if (failedSweepsAtFirstCount < 0) {
+    if (failedSweepsAtFirstCount < 0 && targets.stream().noneMatch(this::hasRows)) {
       failedSweepsAtFirstCount = failedSweeps;
     }
     return targets.stream()
         .mapToLong(target -> rows.stream().filter(row -> hits(target, row)).count())
         .toArray();
+  }
+
+  private boolean hasRows(Target target) {
+    return rows.stream().anyMatch(row -> hits(target, row));
   }
 
   private static boolean hits(Target target, Row row) {

@@ -34,6 +34,7 @@ public final class NodeProcess {
       if (args.length != 1) {
         throw new IllegalArgumentException("give one argument, the path of the node's node.json");
       }
+      Fatal.standBy();
       NodeConfig config = NodeConfig.read(Path.of(args[0]));
       Node node = Node.of(config);
       try (NodeLock ignored = NodeLock.acquire(config);

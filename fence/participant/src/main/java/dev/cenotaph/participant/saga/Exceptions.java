@@ -5,17 +5,21 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Observation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The erasures that are huge or keep failing, and when each is next swept. Gate loop only.
+ *
+ * <p>Those that have not failed have a line of their own, and take turns with the others.
  *
  * <p>Of those that find no room only the position is kept, since the fence log has the rest. They
  * are parked, and tried again in rounds that are the longest back-off apart.
@@ -23,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class Exceptions {
   private static final Logger LOG = LoggerFactory.getLogger(Exceptions.class);
   private static final int BATCH = 64;
+
+  /** Each failing subject costs two calls, which those that are getting on have to wait for. */
+  private static final int FAILING_BATCH_WHILE_OTHERS_WAIT = 4;
 
   private static final int MOST = 100_000;
 
@@ -43,7 +50,8 @@ final class Exceptions {
   private final SweepCounts counts;
   private final Quarantine quarantine;
   private final Consumer<Positions> withdrawn;
-  private final Queue<Sweep> waiting =
+  private final Queue<Sweep> gettingOn = new ArrayDeque<>();
+  private final Queue<Sweep> failing =
       new PriorityQueue<>(
           Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
               .thenComparingLong(sweep -> sweep.position));
@@ -54,6 +62,7 @@ final class Exceptions {
   private Positions round = Positions.NONE;
   private long nextRoundAt;
   private boolean roundWentLast;
+  private boolean gettingOnWentLast;
   private int uncommittedWithdrawals;
 
   /** {@code withdrawn} is told of stuck erasures once their withdrawal is committed. */
@@ -71,11 +80,16 @@ final class Exceptions {
   }
 
   int size() {
-    return Ints.saturatedCast(waiting.size() + parked.size() + round.size());
+    return Ints.saturatedCast(waiting() + parked.size() + round.size());
   }
 
   Positions positions() {
-    return Sweep.positionsOf(List.copyOf(waiting)).plus(parked).plus(round);
+    List<Sweep> waiting = Stream.concat(gettingOn.stream(), failing.stream()).toList();
+    return Sweep.positionsOf(waiting).plus(parked).plus(round);
+  }
+
+  private int waiting() {
+    return gettingOn.size() + failing.size();
   }
 
   /** Whether the authority has yet to commit the withdrawal of a stuck erasure. */
@@ -85,15 +99,19 @@ final class Exceptions {
 
   /** Ends every back-off. */
   void hurry() {
-    List<Sweep> all = new ArrayList<>(waiting);
-    waiting.clear();
+    List<Sweep> all = new ArrayList<>(failing);
+    failing.clear();
     all.forEach(sweep -> sweep.dueAt = loop.nanos());
-    waiting.addAll(all);
+    failing.addAll(all);
     nextRoundAt = loop.nanos();
   }
 
   boolean anyDue() {
-    Sweep next = waiting.peek();
+    return !gettingOn.isEmpty() || anyFailingDue();
+  }
+
+  private boolean anyFailingDue() {
+    Sweep next = failing.peek();
     return next != null && next.dueAt - loop.nanos() <= 0;
   }
 
@@ -107,7 +125,7 @@ final class Exceptions {
       parked = Positions.NONE;
     }
     roundWentLast = !round.isEmpty() && !(roundWentLast && anyDue());
-    Positions batch = roundWentLast ? round.lowest(BATCH) : Positions.NONE;
+    Positions batch = roundWentLast ? round.lowest(failingBatch()) : Positions.NONE;
     round = round.minus(batch);
     return batch;
   }
@@ -121,13 +139,24 @@ final class Exceptions {
   /** Removes one pass's worth of those that are due. */
   List<Sweep> takeDue() {
     List<Sweep> due = new ArrayList<>();
-    while (due.size() < BATCH && anyDue()) {
-      due.add(waiting.remove());
+    gettingOnWentLast = !gettingOn.isEmpty() && !(gettingOnWentLast && anyFailingDue());
+    if (gettingOnWentLast) {
+      while (due.size() < BATCH && !gettingOn.isEmpty()) {
+        due.add(gettingOn.remove());
+      }
+    } else {
+      while (due.size() < failingBatch() && anyFailingDue()) {
+        due.add(failing.remove());
+      }
     }
     return due;
   }
 
-  /** A huge subject goes to the back of the line, and a failing one backs off as well. */
+  private int failingBatch() {
+    return gettingOn.isEmpty() ? BATCH : FAILING_BATCH_WHILE_OTHERS_WAIT;
+  }
+
+  /** A huge or untried subject goes to the back of its line, and a failing one backs off. */
   void retryLater(List<Sweep> sweeps) {
     Sweep worthLogging = null;
     List<Sweep> stuck = new ArrayList<>();
@@ -163,13 +192,14 @@ final class Exceptions {
   }
 
   private boolean hasRoom(Sweep sweep) {
-    return waiting.size() < (sweep.error == null ? MOST : MOST_FAILING);
+    return waiting() < (sweep.error == null ? MOST : MOST_FAILING);
   }
 
   private void keep(List<Sweep> sweeps) {
     List<Sweep> overflow = new ArrayList<>();
     for (Sweep sweep : sweeps) {
-      (hasRoom(sweep) ? waiting : overflow).add(sweep);
+      Queue<Sweep> line = sweep.error == null ? gettingOn : failing;
+      (hasRoom(sweep) ? line : overflow).add(sweep);
     }
     if (overflow.isEmpty()) {
       return;

@@ -42,15 +42,6 @@ public final class Saga {
    */
   private static final long GATHER_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final class Lane {
-    final Worker worker;
-    boolean busy;
-
-    Lane(Worker worker) {
-      this.worker = worker;
-    }
-  }
-
   private final Loop loop;
   private final Identity identity;
   private final FenceLog fences;
@@ -102,9 +93,9 @@ public final class Saga {
             tools.counts(),
             quarantine,
             stuck -> quarantine.excuse(halted ? Positions.NONE : stuck));
-    newest = new Lane(new Worker(loops.apply("verify-newest"), loop));
-    backlog = new Lane(new Worker(loops.apply("verify-backlog"), loop));
-    exceptional = new Lane(new Worker(loops.apply("verify-exceptions"), loop));
+    newest = Lane.prompt(new Worker(loops.apply("verify-newest"), loop), NEWEST_BATCH);
+    backlog = Lane.patient(new Worker(loops.apply("verify-backlog"), loop));
+    exceptional = Lane.patient(new Worker(loops.apply("verify-exceptions"), loop));
   }
 
   /** Compares the progress that came with the data to the authority's record of this node. */
@@ -404,7 +395,8 @@ public final class Saga {
     } else {
       Runnable inspect =
           () -> inspections.inspect(sweeps, lane.worker, progress.positions(), settle);
-      new SweepPass(tools, receipts, lane.worker, sweeps, progress::positions, inspect).start();
+      new SweepPass(tools, receipts, lane.worker, sweeps, progress::positions, inspect)
+          .start(lane.patience);
     }
   }
 

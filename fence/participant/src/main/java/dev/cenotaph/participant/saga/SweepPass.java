@@ -22,7 +22,8 @@ import java.util.stream.LongStream;
  * One pass over some erasures: drain, sweep, make durable, verify. Gate loop only.
  *
  * <p>It ends with each {@link Sweep} verified at zero rows, or with rows still to remove, or with
- * an error. A call that fails is halved and repeated, so that one bad subject fails alone.
+ * an error. A call that fails is halved and repeated, newest half first, so that one bad subject
+ * fails alone. A pass that runs out of patience with such calls leaves the rest for another.
  */
 public final class SweepPass {
   private static final int SUBJECTS_PER_SWEEP = 512;
@@ -60,6 +61,9 @@ public final class SweepPass {
   private final Runnable finished;
   private final Deque<List<Sweep>> parts = new ArrayDeque<>();
 
+  /** How many more calls may fail before the pass ends with what it has. */
+  private int patience;
+
   SweepPass(
       Tools tools,
       Receipts receipts,
@@ -76,7 +80,8 @@ public final class SweepPass {
     loop = verifyWorker.home();
   }
 
-  void start() {
+  void start(int failedCalls) {
+    patience = failedCalls;
     long newest = 0;
     boolean onOldData = tools.counts.predatesOwed(progress.get());
     for (Sweep sweep : sweeps) {
@@ -197,8 +202,12 @@ public final class SweepPass {
     if (part.size() == 1) {
       part.get(0).error = error;
     } else {
-      parts.addFirst(part.subList(part.size() / 2, part.size()));
       parts.addFirst(part.subList(0, part.size() / 2));
+      parts.addFirst(part.subList(part.size() / 2, part.size()));
+    }
+    if (--patience <= 0) {
+      parts.forEach(untried -> untried.forEach(sweep -> sweep.claimsDone = false));
+      parts.clear();
     }
   }
 

@@ -11,9 +11,14 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.appendlog.AppendLogEngine;
 import dev.cenotaph.participant.Throttle;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,12 @@ class HaltTest {
   @Test
   void aProcessThatHaltsDuringACompactionEnds(@TempDir Path folder) throws Exception {
     assertThat(outputOfHalted(Halting.class, folder)).contains("Compacting");
+  }
+
+  @Test
+  void soDoesOneThatHasNoFileLeftToOpen(@TempDir Path folder) throws Exception {
+    String[] fewFiles = {"/bin/sh", "-c", "ulimit -n 512 && exec \"$@\"", "sh"};
+    assertThat(outputOfHalted(HaltingWithNoFiles.class, folder, fewFiles)).contains("No file");
   }
 
   @Test
@@ -36,15 +47,19 @@ class HaltTest {
     assertThat(outputOfHalted(FailingSync.class, folder)).contains("Backing up");
   }
 
-  private static String outputOfHalted(Class<?> main, Path folder) throws Exception {
+  private static String outputOfHalted(Class<?> main, Path folder, String... wrapper)
+      throws Exception {
     Path output = folder.resolve("output");
+    List<String> command = new ArrayList<>(List.of(wrapper));
+    Collections.addAll(
+        command,
+        ProcessHandle.current().info().command().orElseThrow(),
+        "-cp",
+        System.getProperty("java.class.path"),
+        main.getName(),
+        folder.resolve("data").toString());
     Process node =
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                main.getName(),
-                folder.resolve("data").toString())
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
@@ -101,6 +116,10 @@ class HaltTest {
     private Halting() {}
 
     public static void main(String[] args) throws IOException {
+      haltAfter(() -> {}, args);
+    }
+
+    static void haltAfter(Runnable fault, String[] args) throws IOException {
       Rocks.Family rows = new Rocks.Family("rows", Rocks.Layout.STAGED);
       Rocks rocks = new Rocks(Path.of(args[0]), List.of(rows));
       rocks.call(
@@ -114,9 +133,32 @@ class HaltTest {
       Throttle halt =
           () -> {
             System.out.println("Compacting");
+            fault.run();
             Fatal.halt("The disk is full", new IOException());
           };
       rocks.purge(new Purge(0, tombstones(Map.of()), halt));
+    }
+  }
+
+  /** A process needs pipes to start another. */
+  static final class HaltingWithNoFiles {
+    private static final List<InputStream> OPEN = new ArrayList<>();
+
+    private HaltingWithNoFiles() {}
+
+    public static void main(String[] args) throws IOException {
+      Fatal.standBy();
+      Halting.haltAfter(HaltingWithNoFiles::useUpFiles, args);
+    }
+
+    private static void useUpFiles() {
+      try {
+        while (true) {
+          OPEN.add(new FileInputStream("/dev/null"));
+        }
+      } catch (FileNotFoundException noneLeft) {
+        System.out.println("No file is left");
+      }
     }
   }
 }
