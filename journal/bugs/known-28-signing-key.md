@@ -22,7 +22,7 @@ old certificates valid. Deleting the key's block rejects both.
 
 ## Test
 
-`AuthorityRecoveryTest.aBackupHoldsNoPrivateKey` and `SignatureTest.aReplacedKeyVouchesForNoLaterCertificate`.
+`AuthorityBackupTest.aBackupHoldsNoPrivateKey` and `SignatureTest.aReplacedKeyVouchesForNoLaterCertificate`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It asked `/v1/status` with the operator's token, which a bundle does not hold.
 
 ## Test
 
-`AuthorityRecoveryTest.oldDisksThatLackOnlyAHoldEraseNobodyUntilTheyAreRecovered` checks `up`, and the answer to a caller with no token.
+`RecoveredHoldsTest.oldDisksThatLackOnlyAHoldEraseNobodyUntilTheyAreRecovered` checks `up`, and the answer to a caller with no token.
 
 ## Cost
 

@@ -20,7 +20,7 @@ certificate says `authority_recovered`, and its page says what that means for th
 
 ## Test
 
-`SurvivingLayoutTest.aWriteOffCountsIfTheNewestStateOfItsShardShowsIt`, and `AuthorityRecoveryTest.aBackupRevivesNoKeyAndForgetsNoStore`.
+`SurvivingLayoutTest.aWriteOffCountsIfTheNewestStateOfItsShardShowsIt`, and `AuthorityBackupTest.aBackupRevivesNoKeyAndForgetsNoStore`.
 
 ## Cost
 

@@ -73,7 +73,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | [Recovery](../../docs/runbook.md#recovering-the-authority) | It keeps every tombstone | The five promises' violations, with three of five disks wiped under load, and `recover` | None |
 | | Nobody is erased until the holds are confirmed | Erase before and after `hold confirm` | Held |
 | | A restore keeps later tombstones and revocations, and makes a new key | Wipe all five disks, and `restore` from an older backup | Held |
-| | Logs that disagree | `AuthorityRecoveryTest` | Test only |
+| | Logs that disagree | `OldAuthorityDisksTest` | Test only |
 | [Holds](../../docs/requests.md#legal-holds) | A held subject keeps its rows and writes, and lifting starts the erasure | Each step, with a power loss of all machines between | Held |
 | | A hold and an erasure have one winner | 20 races, on two authority nodes | Held |
 | | Expiry and cancellation | Let one hold expire, and cancel a held request; `HoldsTest` | Held |

@@ -1,0 +1,141 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.path;
+import static dev.cenotaph.system.TestCluster.soon;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import dev.cenotaph.proof.ExportCheck;
+import dev.cenotaph.proof.KeyRing;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+
+/** Back-up and restore of the authority. */
+class AuthorityBackupTest extends RecoveryFixture {
+  @Test
+  void anOldBackupGainsAllThatTheStoresSawAndOldDataStaysHidden() throws IOException {
+    Path oldData = cluster.copyDisk(LEDGER);
+    cluster.awaitComplete(cluster.erase("ann"));
+    String backup = backup();
+    String forgotten = cluster.erase("bo");
+    cluster.awaitComplete(forgotten);
+    cluster.awaitComplete(cluster.erase("cy"));
+    cluster.operate("POST", path("cy") + "/reopen", Map.of()).expect(200);
+    cluster.put(LEDGER, "cy", 3, "new").expect(200);
+    wipeAuthority();
+    cluster.swapDisk(LEDGER, oldData);
+
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
+        .contains("ledger-0 does not answer");
+    cluster.node(LEDGER).start();
+    awaitListening(LEDGER);
+    Path cut = dir.resolve("cut.zip");
+    byte[] whole = Files.readAllBytes(Path.of(backup));
+    Files.write(cut, Arrays.copyOf(whole, whole.length / 2));
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", cut.toString()))
+        .contains("the state of backup cannot be read");
+    run(0, "restore", "authority-0", "--from", backup);
+
+    assertThat(cluster.firstCount(LEDGER, "bo")).isZero();
+    cluster.awaitComplete(forgotten);
+    assertErased("ann", "bo");
+    cluster.awaitCount(LEDGER, "cy", 1);
+    cluster.awaitCount(COPY, "cy", 1);
+    cluster.put(LEDGER, "cy", 1, "stale").expect(409);
+    has(cluster.audit("ann", "erasure_requested").get(0), "by", "operator");
+    has(cluster.audit("bo", "erasure_requested").get(0), "by", "(unknown: recovered)");
+    byte[] export = cluster.look("/v1/audit/export").expect(200).body().getBytes(UTF_8);
+    KeyRing keys = KeyRing.fromPem(cluster.look("/v1/public-key").body());
+    assertThat(ExportCheck.verify(new ByteArrayInputStream(export), keys, null).entries())
+        .isPositive();
+    JsonNode event = Iterables.getOnlyElement(recoveries());
+    has(event, "by", "operator");
+    has(event, "state_from", "backup");
+    has(event, "fences_recovered", "3");
+    assertThat(event.get("gap").asText()).contains("any event that no surviving disk");
+  }
+
+  @Test
+  void aBackupsConfirmationCountsOnlyOnceTheStoreHasBeenScannedAgain() throws Exception {
+    String id = cluster.erase("ann");
+    cluster.awaitComplete(id);
+    String backup = backup();
+    cluster.processes.stop(COPY);
+    new Planter(cluster, COPY).unindexed("ann", "back again");
+    wipeAuthority();
+
+    run(0, "restore", "authority-0", "--from", backup, "--lost", COPY);
+
+    has(cluster.erasure(id), "state", "partial");
+    cluster.look("/v1/erasures/" + id + "/certificate").expect(409);
+    soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"copy\"]"::equals);
+    cluster.restart(COPY);
+    JsonNode stores = cluster.awaitComplete(id).get("stores");
+    has(stores.get("copy"), "lapses", "1");
+    has(stores.get("ledger"), "lapses", "0");
+  }
+
+  @Test
+  void aBackupHoldsNoPrivateKey() throws IOException {
+    cluster.look("/v1/public-key").expect(200);
+    backup();
+    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    ByteArrayOutputStream files = new ByteArrayOutputStream();
+    try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(Path.of(backup())))) {
+      while (zip.getNextEntry() != null) {
+        zip.transferTo(files);
+      }
+    }
+
+    // Random bytes survive compression. PKCS #8 puts 04 22 04 20 before an Ed25519 key.
+    assertThat(files.toString(ISO_8859_1)).contains("\3\41\0").doesNotContain("\4\42\4\40");
+  }
+
+  @Test
+  void aBackupRevivesNoKeyAndForgetsNoStore() throws IOException {
+    String id = cluster.erase("ann");
+    cluster.awaitComplete(id);
+    String replaced = cluster.look("/v1/erasures/" + id + "/certificate").text("key_id");
+    String backup = backup();
+    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    Path config = cluster.layout.folder("authority-0").config();
+    byte[] withoutNotes = Files.readAllBytes(config);
+    Hosts.command(Map.of(), 0, dir, "store", "add", "notes", "--kind", "key-value");
+    Hosts.command(Map.of(), 0, dir, "stop", "notes-0");
+    Files.write(config, withoutNotes);
+    wipeAuthority();
+
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
+        .contains("notes-0 is registered but not configured");
+    run(0, "restore", "authority-0", "--from", backup, "--lost", "notes-0");
+
+    soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"notes\"]"::equals);
+    cluster.look("/v1/erasures/" + id + "/certificate").expect(409);
+    assertThat(mode(Path.of(backup))).isEqualTo("rw-------");
+    assertThat(AUTHORITY)
+        .allSatisfy(
+            node -> assertThat(mode(cluster.node(node).folder().data())).isEqualTo("rwx------"));
+    run(0, "hold", "confirm");
+    String later = cluster.erase("bo");
+    soon()
+        .until(
+            () -> cluster.erasure(later).get("pending_stores").toString(), "[\"notes\"]"::equals);
+
+    cluster.operate("POST", "/v1/stores/notes/retire", Map.of("reason", "Lost")).expect(200);
+    cluster.awaitComplete(id);
+    JsonNode certificate = cluster.look("/v1/erasures/" + id + "/certificate").expect(200).json();
+    assertThat(certificate.get("key_id").asText()).isNotEqualTo(replaced);
+    has(certificate, "authority_recovered", "true");
+    assertThat(certificate.get("unconfirmed_stores")).hasToString("[\"notes\"]");
+  }
+}

@@ -1,0 +1,51 @@
+package dev.cenotaph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Recovery after the authority's disks were put back. */
+class OldAuthorityDisksTest extends RecoveryFixture {
+  @Test
+  void storesNoticeOldDisksAndRejoinWithoutARestart() throws IOException {
+    rollBackTheDisksAfter(() -> cluster.awaitComplete(cluster.erase("ann")));
+    awaitDiverged();
+    long pid = cluster.node(LEDGER).pid().orElseThrow();
+    assertThat(cluster.put(LEDGER, "bo", 1, "more").status()).isEqualTo(503);
+
+    bringToGates();
+    run(0, "recover", "authority-0");
+    cluster.awaitComplete("1");
+    assertErased("ann");
+    cluster.put(LEDGER, "bo", 1, "more").expect(200);
+    assertThat(cluster.node(LEDGER).pid()).hasValue(pid);
+  }
+
+  @Test
+  void aForkIsRefusedAndOnceOverruledLosesNoTombstone() throws IOException {
+    cluster.awaitComplete(cluster.erase("cy"));
+    String backup = backup();
+    rollBackTheDisksAfter(
+        () -> {
+          cluster.awaitComplete(cluster.erase("ann"));
+          List.of(LEDGER, COPY).forEach(store -> cluster.node(store).kill());
+        });
+    // Only an operator's word, with no store to gainsay it, lets old disks take an erasure.
+    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
+    assertThat(cluster.erase("bo")).isEqualTo("2");
+    cluster.processes.startAll();
+    awaitDiverged();
+
+    bringToGates();
+    assertThat(run(REFUSED, "restore", "authority-0", "--from", backup))
+        .contains("authority-0", LEDGER, COPY, "disagree from entry 2");
+    run(0, "restore", "authority-0", "--from", backup, "--overrule", String.join(",", AUTHORITY));
+    has(cluster.awaitComplete("2"), "subject", "ann");
+    has(cluster.awaitComplete("3"), "subject", "bo");
+    assertErased("ann", "bo", "cy");
+    has(recoveries().get(0), "overruled", String.join(",", AUTHORITY));
+  }
+}
