@@ -2,12 +2,13 @@
 
 ## Found by
 
-The project's own journal and manual.
+The project's own journal and manual. An independent tester of the connectors showed the nulled column and the dropped partition
+after the first fix.
 
 ## How it showed
 
-A customer moved house, or the app deleted or truncated a parent row. The old address and the parent's children had no owner, and stayed through the
-erasure.
+A customer moved house, or the app deleted or truncated a parent row, or dropped its partition, or `ON DELETE SET NULL` cleared a
+child's join column. The old address and the children had no owner, and stayed through the erasure.
 
 ## Cause
 
@@ -15,27 +16,39 @@ Ownership was worked out from the present joins alone.
 
 ## Fix
 
-When a key leaves its last row in the parent, and rows remain under it, `cenotaph.former` records its holder. That claim stands until someone else
-takes the key, and hides, exports and sweeps as any other does.
+When a key leaves its last row in the parent, and rows remain under it, `cenotaph.former` records its holder. That claim stands
+until someone else takes the key, and hides, exports and sweeps as any other does.
 
-Still open: a parent's partition that is dropped or detached, under a join with no foreign key. No trigger runs then, and an event trigger learns
-which table it was only once its rows are gone. The patrol raises an alert for the rows that are left.
+A row whose join column is set to null has no key left. Where a foreign key can do that, the table gains `cenotaph_loose`. The
+update puts a random key there and files the row's owners as its former holders. The column is one more join, to a table with no
+rows, so policies, sweeps and retention needed no new case (`LooseRows`). Such a key that is added later is a fault until `attach`.
 
-Also open: a row whose own join column is set to null, as by `ON DELETE SET NULL`. It has no key left, so its owner would have to be filed under the row's
-identity, and every policy and sweep would need that as a new kind of link. There was no time for it. No alert names such rows.
+A partition that is dropped or detached runs no trigger, and an event trigger is told which it was only once its rows are gone. So
+the event trigger at the statement's start goes by the names in its text, and notes those partitions' holders. If a partition goes
+unnoted, as with no event trigger, the agent reads the tables that joined it, and ownerless rows there are a fault.
+
+Still open: a table that can take no columns, because its triggers copy whole rows or the file says so. Filing owners under the
+primary key instead would hand a deleted row's owner to the next row with that key.
 
 ## Test
 
 `OwnerlessRowsTest.theAddressesThatACustomerHasLeftStayTheirs`, `soDoTheRowsOfAParentThatTheAppHasDeleted`, `orHasTruncated` and
-`untilSomeoneElseTakesTheKey`. `OpenBugsTest.rowsWhoseParentsPartitionIsDroppedAreStillErased` and
-`aRowWhoseJoinColumnIsSetToNullIsStillErased` are expected to fail.
+`untilSomeoneElseTakesTheKey`, and `LostParentsTest`, whose first cases were expected to fail before this fix.
+`OpenBugsTest.aRowWhoseJoinColumnIsSetToNullIsErasedFromATableThatTakesNoColumns` is expected to fail.
 
 ## Cost
 
-A delete or a change of key in a parent looks for rows under the key, and `TRUNCATE` does so for every row. Rows that lost their parent before the
-upgrade still have no owner, and still raise the patrol's alert.
+A delete or a change of key in a parent looks for rows under the key, and `TRUNCATE` or dropping a partition does so for every row.
+A row that is written to a partition during that look is missed, and raises the patrol's alert.
+
+A table with `cenotaph_loose` is judged as one with two links. `attach` indexes the column only up to 8 MB, and `doctor` asks for
+the index above that. Rows that lost their parent before the upgrade still have no owner. If anyone has been erased, null join
+columns under such a key are a fault at the upgrade, until they are deleted or accepted. None of this was measured.
 
 ## What failed
 
-The first fix missed `TRUNCATE`, which also freed an erased subject's hidden rows. The test of the patrol's alert used a customer's old address, which
-now has an owner. It uses rows that never had one.
+The first fix missed `TRUNCATE`, which also freed an erased subject's hidden rows. The test of the patrol's alert used a customer's
+old address, which now has an owner. It uses rows that never had one.
+
+For nulled rows I first designed a hidden subject column. Every sweep would have had to search it, so it needed an index, and
+building one keeps a large table locked. Refusing to drop a partition that has rows would have stopped ordinary retention jobs.

@@ -67,7 +67,7 @@ final class AttachScript {
       script.append(
           """
           SELECT cenotaph_private.take_in(relation, id) FROM cenotaph.member JOIN pg_class c ON c.oid = relation
-            WHERE relation <> root AND relkind <> 'f' AND relation NOT IN (TABLE cenotaph.judged);
+            WHERE relation <> root AND relkind <> 'f' AND relation NOT IN (SELECT j.relation FROM cenotaph.judged j);
           """);
     }
     script.append(
@@ -104,7 +104,7 @@ final class AttachScript {
         + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
         + """
-        INSERT INTO cenotaph.judged SELECT DISTINCT relation FROM cenotaph.member;
+        INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;
         INSERT INTO cenotaph.dating (attached, link, part) SELECT DISTINCT attached, unnest(unstated), t.relation
           FROM cenotaph.taken_in t JOIN cenotaph.attached a ON a.id = attached;
         UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));

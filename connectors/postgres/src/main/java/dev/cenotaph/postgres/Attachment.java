@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Puts the fence into a database, and takes it out again. Each is one transaction. */
 public final class Attachment {
-  private static final int FORMAT = 3;
+  static final int FORMAT = 3;
   private static final int OLDEST_SERVER = 150_000;
 
   private static final String BYPASSES =

@@ -11,7 +11,7 @@ import java.util.Set;
 /** The SQL that fences one table: its columns, its view, its policy and its triggers. */
 final class FenceScript {
   /** Stands for the table or partition in the scripts that are kept for later partitions. */
-  private static final String MEMBER = "\0";
+  static final String MEMBER = "\0";
 
   private static final String VALIDATING =
       "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
@@ -43,6 +43,7 @@ final class FenceScript {
         + view()
         + new TableFunctions(schema, table).sql()
         + new KeyHolders(schema, table).functions()
+        + LooseRows.functions(table)
         + UndatedRows.functions(table)
         + """
         INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
@@ -96,7 +97,8 @@ final class FenceScript {
             added,
             "",
             column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column))
-        + (gainsStamp() ? Stamps.add(table) : "");
+        + (gainsStamp() ? Stamps.add(table) : "")
+        + LooseRows.addColumn(table);
   }
 
   private Set<Column> neededColumns() {
@@ -125,7 +127,7 @@ final class FenceScript {
         CREATE VIEW %s AS SELECT %s FROM %s WHERE (SELECT NOT (has_schema_privilege('cenotaph_rules', 'USAGE')
           AND row_security_active('cenotaph.secret'::regclass))) WITH CHECK OPTION;
         """
-        .formatted(table.object("rows"), Quote.list(columns, Column::sql), table.name);
+        .formatted(table.rows(), Quote.list(columns, Column::sql), table.name);
   }
 
   private String policy() {
@@ -265,7 +267,7 @@ final class FenceScript {
   }
 
   /** A script as an argument of SQL's format(). A doubled {@link #MEMBER} becomes a literal. */
-  private static String format(String script) {
+  static String format(String script) {
     return Quote.body(
         script.replace("%", "%%").replace(MEMBER + MEMBER, "%1$L").replace(MEMBER, "%1$s"));
   }

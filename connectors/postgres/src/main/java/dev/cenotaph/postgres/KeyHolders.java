@@ -75,9 +75,13 @@ final class KeyHolders {
             TableFunctions.AS_OWNER,
             "BEGIN\n" + forEachLink(this::record) + "END")
         + TableFunctions.function(
+            table.object("leave_all") + "(\" part\" regclass) RETURNS void",
+            "SET jit = off",
+            "BEGIN\n" + forEachLink(this::leaveAll) + "END")
+        + TableFunctions.function(
             table.object("emptied") + "() RETURNS trigger",
             TableFunctions.AS_OWNER,
-            "BEGIN\n" + forEachLink(this::leaveAll) + "RETURN NULL;\nEND")
+            "BEGIN\nPERFORM %s(TG_RELID);\nRETURN NULL;\nEND".formatted(table.object("leave_all")))
         + TableFunctions.function(
             table.object("holders") + "() RETURNS trigger",
             TableFunctions.AS_OWNER,
@@ -182,11 +186,12 @@ final class KeyHolders {
                 TableFunctions.bestClaim(table, NEW)));
   }
 
-  /** The rows under a foreign key are truncated too. */
+  /** For a part that is truncated, dropped or detached. A foreign key leaves no rows under it. */
   private String leaveAll(Link.Via link) {
+    String statement = noteFormer(link, "ONLY " + FenceScript.MEMBER + " t,", "t", hasRows(link));
     return schema.enforced(link)
         ? "NULL"
-        : noteFormer(link, table.name + " t,", "t", "t.tableoid = TG_RELID AND " + hasRows(link));
+        : "EXECUTE format(%s, \" part\")".formatted(FenceScript.format(statement));
   }
 
   private String noteFormer(Link.Via link, String from, String row, String leaves) {
@@ -277,8 +282,13 @@ final class KeyHolders {
             Quote.list(link.columns(), column -> column.in("k")));
   }
 
+  /** The function that {@link #hasRows} calls. */
+  static String defineHasRows(Link.Via link) {
+    return rowTest("has_rows", link, "true");
+  }
+
   private String rowTests(Link.Via link) {
-    return rowTest("has_rows", link, "true")
+    return defineHasRows(link)
         + rowTest(
             "has_erased_rows", link, claims.pending(link, "t") + Claims.newerThanKey(link, "t"));
   }

@@ -7,24 +7,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that an erasure may have left in a joined table, because the join was not attached when it
- * swept, or the table has been restored since. It recorded no keys for them, so counting again
- * finds none, and would certify the table as clean. They have no owner, and cannot be told from
- * rows that never had one. So any such row is a fault until the team has deleted it or vouched for
- * the table.
+ * swept, or the table has been restored since, or they have lost their owner unnoted. It recorded
+ * no keys for them, so counting again finds none, and would certify the table as clean. They have
+ * no owner, and cannot be told from rows that never had one. So any such row is a fault until the
+ * team has deleted it or vouched for the table.
  */
 final class LeftBehind {
   private static final String PROBLEM =
-      "has rows with no owner, which erasures may have left before it was restored or joined; delete"
+      "has rows with no owner, which erasures cannot reach, after a restore, a new join or the loss of their parents; delete"
           + " them, or if they are no erased subject's, name the table in \"accept\", and attach again";
 
   private static final String TABLES =
       "SELECT relation::text FROM cenotaph.left_behind JOIN cenotaph.attached ON id = attached";
 
-  /** Format 1 let such keys cut their rows loose. */
-  private static final String NULLED_ON_DELETE =
+  /** The partitions that have gone from tables which are still there, with their keys unnoted. */
+  private static final String LOST_PARTS =
       """
-      SELECT EXISTS (SELECT FROM pg_constraint
-        WHERE conrelid = ?::bigint AND confrelid = ?::bigint AND confdeltype IN ('n', 'd'))""";
+      FROM cenotaph.judged j WHERE NOT leaving AND j.relation NOT IN (SELECT relation FROM cenotaph.member)
+        AND attached IN (SELECT id FROM cenotaph.attached a JOIN pg_class c ON c.oid = a.relation)""";
+
+  private static final String HAS_COLUMN =
+      "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::bigint AND attname = ?)";
 
   private final Sql sql;
   private final int format;
@@ -43,29 +46,54 @@ final class LeftBehind {
         TABLES, row -> Faults.of(StoreFault.Kind.COPY, row.getString(1), PROBLEM, true));
   }
 
+  /** For the agent, before it lists the faults. It reads the tables that join a lost partition. */
+  static void followLostParts(Sql sql) throws SQLException {
+    if (!sql.holds("SELECT EXISTS (SELECT " + LOST_PARTS + ")")
+        || !Faults.ofTheFence(sql).isEmpty()) {
+      return;
+    }
+    List<String> lost = sql.texts("DELETE " + LOST_PARTS + " RETURNING attached");
+    Schema schema = Schema.read(sql);
+    LeftBehind check = new LeftBehind(sql, Attachment.FORMAT);
+    for (Link.Via link : schema.viaLinks()) {
+      PersonalTable table = link.table();
+      if (link.listed()
+          && lost.contains(Integer.toString(link.target().id))
+          && !schema.enforced(link)
+          && !sql.holds("SELECT ? IN (TABLE cenotaph.accepted)", table.name)
+          && check.hasOwnerless(link, false, table.rule)) {
+        sql.run("INSERT INTO cenotaph.left_behind VALUES (?) ON CONFLICT DO NOTHING", table.id);
+      }
+    }
+  }
+
   /** It may read all of the table, so it is asked before attach takes its locks. */
   boolean mayBeIn(Schema schema, PersonalTable table, Schema.@Nullable Entry was)
       throws SQLException {
-    if (!anyErased || table.viaLinks().isEmpty()) {
-      return false;
-    }
     boolean foundBefore =
         format > 1 && sql.holds("SELECT ? IN (TABLE cenotaph.left_behind)", table.id);
+    Rule before = was == null ? null : was.rule();
+    // Until this attach, such a key cut its rows loose with no record.
+    boolean nulled =
+        table.rule.nulledByKey()
+            && (foundBefore
+                || (anyErased && (before == null ? format == 1 : !before.nulledByKey())));
     for (Link.Via link : table.viaLinks()) {
-      if (foundBefore
-          || was == null
-          || was.oid() != table.oid
-          || !was.has(link)
-          || lostItsKeys(link, was)) {
-        boolean nulled =
-            (format == 1 || foundBefore)
-                && sql.holds(NULLED_ON_DELETE, table.oid, link.target().oid);
-        if ((nulled || !schema.enforced(link)) && hasOwnerless(link, nulled, was)) {
-          return true;
-        }
+      boolean unjudged =
+          was == null || was.oid() != table.oid || !was.has(link) || lostItsKeys(link, was);
+      boolean orphaned = foundBefore || (anyErased && unjudged) || hasLostPart(link.target());
+      if (link.listed()
+          && (nulled || (orphaned && !schema.enforced(link)))
+          && hasOwnerless(link, nulled, before)) {
+        return true;
       }
     }
     return false;
+  }
+
+  private boolean hasLostPart(PersonalTable table) throws SQLException {
+    return format > 2
+        && sql.holds("SELECT EXISTS (SELECT " + LOST_PARTS + " AND attached = ?)", table.id);
   }
 
   /** After such a change of type, the recorded keys may match no value. */
@@ -78,16 +106,17 @@ final class LeftBehind {
             });
   }
 
-  private boolean hasOwnerless(Link.Via link, boolean evenIfNull, Schema.@Nullable Entry was)
+  private boolean hasOwnerless(Link.Via link, boolean evenIfNull, @Nullable Rule was)
       throws SQLException {
     PersonalTable table = link.table();
-    boolean anonymized = was != null && was.rule().listed().anonymize() != null;
+    boolean anonymized = was != null && was.listed().anonymize() != null;
+    boolean loose = sql.holds(HAS_COLUMN, table.oid, LooseRows.KEY.name());
     return sql.holdsPlain(
         "SELECT EXISTS (SELECT FROM %s t WHERE %s AND %s AND %s)"
             .formatted(
                 table.name,
                 evenIfNull ? "true" : link.present("t"),
-                Quote.all(table.links, this::leadsNowhere),
+                Quote.all(loose ? table.links : table.listedLinks(), this::leadsNowhere),
                 anonymized && table.anonymizes()
                     ? unrecorded("key", "k.hash = " + KeyedHash.of(table.anonymizedKey("t")))
                     : "true"));

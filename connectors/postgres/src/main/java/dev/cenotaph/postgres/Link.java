@@ -19,6 +19,11 @@ sealed interface Link {
   /** Those that are set to null to cut it. With none, the other table's rows hold the link. */
   List<Column> cutBy();
 
+  /** Whether the file names it. The link of {@link LooseRows} is the only other kind. */
+  default boolean listed() {
+    return !columns().contains(LooseRows.KEY);
+  }
+
   /** Whether each row states its generation for this link, in a column. */
   default boolean stated() {
     return this instanceof Direct direct && direct.generation() != null;

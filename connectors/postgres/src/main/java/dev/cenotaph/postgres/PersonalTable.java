@@ -44,6 +44,10 @@ final class PersonalTable {
     return columns.containsKey(columnName);
   }
 
+  List<Link> listedLinks() {
+    return links.stream().filter(Link::listed).toList();
+  }
+
   List<Link.Direct> directLinks() {
     return links.stream()
         .filter(Link.Direct.class::isInstance)
@@ -57,7 +61,10 @@ final class PersonalTable {
 
   /** How many joins it takes to find all of a row's owners. */
   int joins() {
-    return viaLinks().stream().mapToInt(link -> 1 + link.target().joins()).sum();
+    return viaLinks().stream()
+        .filter(Link::listed)
+        .mapToInt(link -> 1 + link.target().joins())
+        .sum();
   }
 
   /** How many joins the longest chain to an owner has. */
@@ -139,6 +146,11 @@ final class PersonalTable {
       judged.addAll(identity());
     }
     return judged;
+  }
+
+  /** What other tables' rules join. The empty target of {@link LooseRows} needs no view. */
+  String rows() {
+    return oid == 0 ? name : object("rows");
   }
 
   /** One of its generated objects. */

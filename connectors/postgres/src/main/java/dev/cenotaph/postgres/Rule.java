@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * @param identity the columns that tell one row from another: its primary key, or one that was
  *     added
  * @param stamped each row has the position of the fence log at which it was written
+ * @param nulledByKey a foreign key sets one of its join columns to null
+ * @param loose it has the column of {@link LooseRows}
  * @param types how each column that decides whose a row is was compared and hashed. Format 2 has
  *     none.
  * @param kinds those under which the table's join keys have been recorded so far
@@ -27,6 +29,8 @@ record Rule(
     Map<String, String> generations,
     List<String> identity,
     boolean stamped,
+    boolean nulledByKey,
+    boolean loose,
     Map<String, ValueType> types,
     List<String> kinds,
     Map<String, String> renamed) {
@@ -43,7 +47,13 @@ record Rule(
   /** With none of what depends on the other tables. */
   static Rule draft(
       PostgresConfig.Listed listed, Map<String, String> generations, List<String> identity) {
-    return new Rule(listed, generations, identity, false, Map.of(), List.of(), Map.of());
+    return new Rule(
+        listed, generations, identity, false, false, false, Map.of(), List.of(), Map.of());
+  }
+
+  Rule withLooseRows(boolean canArise, boolean hasColumn) {
+    return new Rule(
+        listed, generations, identity, stamped, canArise, hasColumn, types, kinds, renamed);
   }
 
   /** Whether the column's values are no longer compared and hashed as they were. */
@@ -58,7 +68,9 @@ record Rule(
 
   /** The names of the columns that attach may have added. */
   List<String> addedColumns() {
-    return Stream.concat(generations.values().stream(), Stream.of(STAMP.name(), ROW_ID.name()))
+    return Stream.concat(
+            generations.values().stream(),
+            Stream.of(STAMP.name(), ROW_ID.name(), LooseRows.KEY.name()))
         .toList();
   }
 

@@ -89,8 +89,8 @@ final class RuleCheck {
       check.types();
       check.keep();
       check.ownPolicies();
-      if (table.anonymizes() || table.links.size() > 1) {
-        for (Link link : table.links) {
+      if (table.anonymizes() || table.listedLinks().size() > 1) {
+        for (Link link : table.listedLinks()) {
           check.cutting(link);
         }
       }

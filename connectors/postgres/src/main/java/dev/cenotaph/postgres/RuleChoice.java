@@ -63,7 +63,7 @@ final class RuleChoice {
       checkArgument(listed.add(entry.oid()), "%s is listed twice", table.name());
       entries.add(entry);
     }
-    Schema draft = new Schema(sql, entries);
+    Schema draft = withLooseRows(new Schema(sql, entries));
     KeyHistory history = new KeyHistory(sql, draft, this);
     List<Schema.Entry> chosen = new ArrayList<>();
     for (PersonalTable table : draft.tables) {
@@ -82,11 +82,28 @@ final class RuleChoice {
                   rule.generations(),
                   rule.identity(),
                   stamps(draft, table),
+                  rule.nulledByKey(),
+                  rule.loose(),
                   types,
                   history.kinds(table),
                   history.renamed(table))));
     }
     return new Schema(sql, chosen);
+  }
+
+  /** Once a table has the column, its rows may depend on it. */
+  private Schema withLooseRows(Schema draft) throws SQLException {
+    List<Schema.Entry> entries = new ArrayList<>();
+    for (PersonalTable table : draft.tables) {
+      Schema.Entry was = earlier(table.oid, table.name);
+      boolean canArise = LooseRows.canArise(draft, table);
+      boolean hasColumn =
+          (was != null && was.rule().loose()) || (canArise && mayAddColumns(table.rule.listed()));
+      entries.add(
+          new Schema.Entry(
+              table.id, table.oid, table.name, table.rule.withLooseRows(canArise, hasColumn)));
+    }
+    return new Schema(sql, entries);
   }
 
   /** Whether its rows must say when they were written, because they can outlast an erasure. */

@@ -33,6 +33,9 @@ final class Schema {
       if (link instanceof Link.Direct direct) {
         return rule.listed().subject().contains(direct.column().name());
       }
+      if (!link.listed()) {
+        return rule.loose();
+      }
       PostgresConfig.Listed later = link.table().rule.listed();
       return rule.listed()
           .via()
@@ -60,6 +63,7 @@ final class Schema {
           .forEach(name -> own.put(name, Column.added(name, "bigint")));
       own.put(Rule.STAMP.name(), Rule.STAMP);
       own.put(Rule.ROW_ID.name(), Rule.ROW_ID);
+      own.put(LooseRows.KEY.name(), LooseRows.KEY);
       PersonalTable table = new PersonalTable(entry, own);
       byOid.put(entry.oid, table);
       byListedName.put(entry.rule.listed().name(), table);
@@ -78,7 +82,8 @@ final class Schema {
                     Sql.texts(row, "child_columns"),
                     Sql.texts(row, "parent_columns"),
                     Sql.texts(row, "operators"),
-                    row.getBoolean("enforced")),
+                    row.getBoolean("enforced"),
+                    row.getBoolean("nulls")),
             oids);
     byListedName.values().forEach(table -> link(table, new HashSet<>()));
   }
@@ -205,6 +210,9 @@ final class Schema {
           via.table());
       link(target, begun);
       table.links.add(join(table, target, via));
+    }
+    if (table.rule.loose()) {
+      table.links.add(LooseRows.link(table));
     }
     tables.add(table);
   }

@@ -45,8 +45,8 @@ final class WriteJudge {
         END"""
         .formatted(
             passMoved(),
-            Quote.join(table.links, "", this::keepDeadClaim),
-            stamp(),
+            LooseRows.rejoin(table) + Quote.join(table.links, "", this::keepDeadClaim),
+            stamp() + LooseRows.cut(table),
             dropOwnerlessCopy(),
             Quote.all(table.links, this::plainlyLive),
             UPDATE,

@@ -1,5 +1,34 @@
 -- Following the team's changes to its tables, inside the statements that make them.
 
+-- A partition that is dropped or detached takes its keys with it, and runs no trigger. An event trigger
+-- is told which it was only afterwards, so this goes by the names in the statements. Noting too much
+-- does no harm, and the agent looks for ownerless rows after any partition that this has missed.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_leaving(statements text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := ARRAY(SELECT CASE WHEN word[1] IS NULL THEN lower(word[2]) ELSE replace(word[1], '""', '"') END
+    FROM regexp_matches(statements, '(?:drop\s+table|detach\s+partition)\s([^;]*)', 'gi') statement,
+      regexp_matches(statement[1], '"((?:[^"]|"")+)"|([\w$]+)', 'g') word);
+  item record;
+BEGIN
+  IF names = '{}' THEN
+    RETURN;
+  END IF;
+  FOR item IN WITH RECURSIVE part (id, relation) AS (
+        SELECT id, relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation
+        WHERE relation <> root AND relname = ANY (names)
+        UNION SELECT id, inhrelid::regclass FROM part JOIN pg_inherits ON inhparent = relation)
+      SELECT id, relation, to_regproc('cenotaph_rules.leave_all_' || id) AS note FROM part LOOP
+    BEGIN
+      IF item.note IS NOT NULL THEN
+        EXECUTE format('SELECT %s($1)', item.note) USING item.relation;
+      END IF;
+      UPDATE cenotaph.judged SET leaving = true WHERE relation = item.relation;
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+      -- A broken fence must not stop the statement.
+    END;
+  END LOOP;
+END $$;
+
 -- The fence has already turned row-level security on, so the team's own ALTER TABLE changes nothing
 -- in the catalogue. Only the statement's text shows what was meant.
 CREATE OR REPLACE FUNCTION cenotaph_private.follow_ddl() RETURNS event_trigger LANGUAGE plpgsql
@@ -17,7 +46,16 @@ BEGIN
       PERFORM cenotaph_private.repair_all();
     END IF;
     RETURN;
-  ELSIF TG_EVENT = 'ddl_command_start' THEN
+  END IF;
+  GET DIAGNOSTICS statements = PG_CONTEXT;
+  statements := statements || ';' || current_query();
+  IF TG_EVENT = 'ddl_command_start' THEN
+    IF TG_TAG IN ('DROP TABLE', 'ALTER TABLE') THEN
+      PERFORM cenotaph_private.note_leaving(statements);
+    END IF;
+    IF TG_TAG = 'DROP TABLE' THEN
+      RETURN;
+    END IF;
     -- Turning it on again for these only repairs the fence.
     PERFORM set_config('cenotaph.unsecured', ARRAY(SELECT c.oid FROM cenotaph.member
       JOIN pg_class c ON c.oid = relation WHERE NOT (relrowsecurity AND relforcerowsecurity))::text, true);
@@ -32,8 +70,7 @@ BEGIN
   END IF;
   PERFORM cenotaph_private.seal_strays();
   PERFORM cenotaph_private.mend();
-  GET DIAGNOSTICS statements = PG_CONTEXT;
-  statements := replace(statements || ';' || current_query(), '"', '');
+  statements := replace(statements, '"', '');
   FOR item IN SELECT DISTINCT relation, '\malter\s+table\s+(if\s+exists\s+)?(only\s+)?([^\s;]+\.)?'
         || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g') || '\s([^;]*,)?\s*' AS prefix
       FROM pg_event_trigger_ddl_commands() JOIN cenotaph.member ON relation = objid
@@ -60,7 +97,7 @@ BEGIN
   CREATE EVENT TRIGGER cenotaph_drop ON sql_drop WHEN TAG IN ('DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
   CREATE EVENT TRIGGER cenotaph_start ON ddl_command_start
-  WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER')
+  WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER', 'DROP TABLE')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
   CREATE EVENT TRIGGER cenotaph ON ddl_command_end
   WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',

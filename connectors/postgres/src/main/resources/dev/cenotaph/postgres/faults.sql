@@ -47,6 +47,16 @@ FROM member m, unnest(columns) needed
 WHERE NOT relispartition AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = m.oid AND attname = needed
   AND (attnotnull OR attname !~ '^cenotaph_(generation|since)'))
 UNION ALL
+SELECT DISTINCT a.relation::text, 'has gained a foreign key that sets its join column to null, which leaves '
+  'rows with no owner; attach again', true
+FROM cenotaph.attached a JOIN member m ON m.root = a.relation JOIN pg_constraint k ON conrelid = m.oid
+JOIN member parent ON parent.oid = confrelid, jsonb_array_elements(a.rule #> '{listed,via}') via
+WHERE (confdeltype IN ('n', 'd') OR confupdtype IN ('n', 'd')) AND a.rule -> 'nulled_by_key' = 'false'
+  AND to_regclass(via ->> 'table') = parent.root AND via -> 'on' <@ (
+    SELECT jsonb_object_agg(own.attname, other.attname) FROM unnest(conkey, confkey) pair (own_number, other_number)
+    JOIN pg_attribute own ON own.attrelid = conrelid AND own.attnum = own_number
+    JOIN pg_attribute other ON other.attrelid = confrelid AND other.attnum = other_number)
+UNION ALL
 -- Policies, triggers and views follow a renamed column, while sweeps go by its name.
 SELECT DISTINCT relation::text, format('is fenced by a column that was renamed to %I; '
   'check the file, and attach again', attname), true

@@ -27,7 +27,12 @@ WHERE NOT EXISTS (SELECT FROM cenotaph.retaken r WHERE r.hash = f.hash AND r.n >
 
 -- The tables and partitions whose rows the fence has judged. One that is dumped and restored brings
 -- its policies back with it, but not its oid.
-CREATE TABLE cenotaph.judged (relation regclass NOT NULL);
+CREATE TABLE cenotaph.judged (
+  relation regclass NOT NULL,
+  attached integer NOT NULL,
+  -- Its keys' holders have been noted as former ones, because it is about to be dropped or detached.
+  leaving boolean NOT NULL DEFAULT false
+);
 CREATE INDEX ON cenotaph.judged (relation);
 ALTER TABLE cenotaph.judged REPLICA IDENTITY FULL;
 

@@ -204,11 +204,11 @@ BEGIN
         SELECT EXISTS (SELECT FROM pg_policy
           WHERE polrelid = relation AND polname IN ('cenotaph_fence', 'cenotaph_seal'))) p (fenced)
       WHERE relation <> root AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE')
-        AND NOT (fenced AND relation IN (TABLE cenotaph.judged)) LOOP
+        AND NOT (fenced AND relation IN (SELECT j.relation FROM cenotaph.judged j)) LOOP
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
     PERFORM cenotaph_private.take_in(member.relation, member.id);
-    INSERT INTO cenotaph.judged VALUES (member.relation);
+    INSERT INTO cenotaph.judged VALUES (member.relation, member.id);
     IF member.fenced THEN
       -- Its policies may be those of an earlier attach.
       PERFORM cenotaph_private.secure(member.relation, member.id);
@@ -216,6 +216,8 @@ BEGIN
       PERFORM cenotaph_private.guard(member.relation, member.id);
     END IF;
   END LOOP;
+  DELETE FROM cenotaph.judged WHERE leaving AND relation NOT IN (SELECT relation FROM cenotaph.member);
+  UPDATE cenotaph.judged SET leaving = false WHERE leaving;
   PERFORM cenotaph_private.hide_undated();
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;

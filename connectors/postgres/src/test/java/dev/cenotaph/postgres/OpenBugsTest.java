@@ -52,29 +52,17 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
-  void aRowWhoseJoinColumnIsSetToNullIsStillErased() throws Exception {
+  void aRowWhoseJoinColumnIsSetToNullIsErasedFromATableThatTakesNoColumns() throws Exception {
     add(
         """
         CREATE TABLE reviews (author text REFERENCES accounts ON DELETE SET NULL, body text);
         INSERT INTO accounts VALUES ('cy'); INSERT INTO reviews VALUES ('cy', 'by cy')""",
         """
-        {"name": "public.reviews", "via": {"table": "public.accounts", "on": {"author": "customer"}}}""");
+        {"name": "public.reviews", "generation_column": false,
+         "via": {"table": "public.accounts", "on": {"author": "customer"}}}""");
     sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
     erase("cy");
     List<String> left = server.sql("SELECT body FROM reviews");
-
-    expectedToFail("known-2", () -> assertThat(left).isEmpty());
-  }
-
-  @Test
-  void rowsWhoseParentsPartitionIsDroppedAreStillErased() throws Exception {
-    add(
-        "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",
-        """
-        {"name": "public.slips", "via": {"table": "public.payments", "on": {"payment": "id"}}}""");
-    server.sql("DROP TABLE payments_new");
-    erase("ann");
-    List<String> left = server.sql("TABLE slips");
 
     expectedToFail("known-2", () -> assertThat(left).isEmpty());
   }

@@ -1,0 +1,159 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows whose parent goes with no row trigger, or whose join column a foreign key sets to null. */
+class LostParentsTest extends AttachedBank {
+  private static final String REVIEWS =
+      """
+      CREATE TABLE reviews (id int, author text REFERENCES accounts ON DELETE SET NULL, body text)%s;
+      CREATE TABLE replies (review int, body text);
+      INSERT INTO accounts VALUES ('cy'), ('di');
+      INSERT INTO reviews VALUES (1, 'cy', 'by cy'), (2, 'di', 'by di'), (3, NULL, 'by a guest');
+      INSERT INTO replies VALUES (1, 'to cy'), (2, 'to di')""";
+
+  private static final String BY_AUTHOR =
+      """
+      {"name": "public.reviews", "via": {"table": "public.accounts", "on": {"author": "customer"}}%s},
+      {"name": "public.replies", "via": {"table": "public.reviews", "on": {"review": "id"}}}""";
+
+  private static final String BODIES =
+      "SELECT body FROM reviews WHERE body IS NOT NULL UNION ALL SELECT body FROM replies";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", \"anonymize\": [\"body\"]"})
+  void aRowWhoseJoinColumnIsSetToNullStaysItsOwners(String rule) throws Exception {
+    add(REVIEWS.formatted(""), BY_AUTHOR.formatted(rule));
+    sql(app, "DELETE FROM accounts WHERE customer IN ('cy', 'di')");
+    assertThat(sql(app, BODIES)).hasSize(5);
+    assertThat(store.list("cy", "", 100).getRowsList().toString())
+        .contains("by cy", "to cy")
+        .doesNotContain("by di", "cenotaph_loose");
+
+    fence("cy", 2);
+    assertThat(sql(app, BODIES)).containsExactlyInAnyOrder("by di", "by a guest", "to di");
+    assertFails("CE001", app, "INSERT INTO replies VALUES (1, 'late')");
+    sweep("cy", 100);
+
+    assertThat(left("cy")).isZero();
+    assertThat(server.sql(BODIES)).containsExactlyInAnyOrder("by di", "by a guest", "to di");
+  }
+
+  @Test
+  void andIsKeptIfItsRuleSaysSo() throws Exception {
+    add(
+        REVIEWS.formatted(""),
+        BY_AUTHOR.formatted(", \"keep\": {\"for\": \"5 years\", \"why\": \"law\"}"));
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
+    assertThat(preview("cy")).contains("public.reviews kept 1");
+    erase("cy");
+
+    assertThat(sql(app, BODIES)).containsExactlyInAnyOrder("by di", "by a guest", "to di");
+    assertThat(server.sql(BODIES)).contains("by cy").doesNotContain("to cy");
+  }
+
+  @Test
+  void evenIfThatMovesItToAnotherPartition() throws Exception {
+    String parts =
+        """
+         PARTITION BY LIST (author);
+        CREATE TABLE reviews_of_nobody PARTITION OF reviews FOR VALUES IN (NULL);
+        CREATE TABLE reviews_of_others PARTITION OF reviews DEFAULT""";
+    add(REVIEWS.formatted(parts), BY_AUTHOR.formatted(""));
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
+    sql(app, "UPDATE reviews SET body = 'by cy, again' WHERE id = 1");
+    erase("cy");
+
+    assertThat(server.sql(BODIES)).containsExactlyInAnyOrder("by di", "by a guest", "to di");
+  }
+
+  @Test
+  void untilItIsJoinedAgain() throws Exception {
+    add(REVIEWS.formatted(""), BY_AUTHOR.formatted(""));
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
+    sql(app, "UPDATE reviews SET author = 'di' WHERE id = 1");
+
+    erase("cy");
+    assertThat(sql(app, BODIES)).hasSize(5);
+    erase("di");
+    assertThat(server.sql(BODIES)).containsExactly("by a guest");
+  }
+
+  @Test
+  void suchAKeyThatIsAddedLaterIsAFaultUntilAttach() throws Exception {
+    add(
+        REVIEWS.formatted("").replace(" REFERENCES accounts ON DELETE SET NULL", ""),
+        BY_AUTHOR.formatted(""));
+    server.sql(
+        "ALTER TABLE reviews ADD FOREIGN KEY (author) REFERENCES accounts ON DELETE SET NULL");
+    assertThat(faults()).singleElement().asString().contains("reviews has gained a foreign key");
+
+    new Attachment(config).attach();
+    assertThat(faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE payments_new",
+        "DO $$ BEGIN EXECUTE format('DROP TABLE IF EXISTS %I.\"%s\"', 'public', 'payments' || '_new'); END $$",
+        "ALTER TABLE payments DETACH PARTITION Public.Payments_New; DROP TABLE payments_new"
+      })
+  void rowsWhoseParentsPartitionIsDroppedStayTheirOwners(String statements) throws Exception {
+    addSlips();
+    server.sql(statements);
+
+    assertThat(faults()).isEmpty();
+    erase("ann");
+    assertThat(server.sql("TABLE slips")).isEmpty();
+  }
+
+  @Test
+  void withNoEventTriggerTheyAreAFaultUntilTheyAreDeleted() throws Exception {
+    addSlips();
+    unwatched("DROP TABLE payments_new");
+
+    assertThat(faults()).singleElement().asString().contains("slips has rows with no owner");
+    new Attachment(config).attach();
+    assertThat(faults()).hasSize(1);
+
+    server.sql("DELETE FROM slips");
+    new Attachment(config).attach();
+    assertThat(faults()).isEmpty();
+  }
+
+  @Test
+  void evenIfAttachComesBeforeTheAgentHasLooked() throws Exception {
+    addSlips();
+    unwatched("DROP TABLE payments_new");
+    new Attachment(config).attach();
+
+    assertThat(faults()).singleElement().asString().contains("slips has rows with no owner");
+  }
+
+  @Test
+  void aPartitionThatLeavesNoRowsBehindIsNoFault() throws Exception {
+    addSlips();
+    unwatched("DELETE FROM slips; DROP TABLE payments_new");
+
+    assertThat(faults()).isEmpty();
+  }
+
+  private void addSlips() throws Exception {
+    add(
+        "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",
+        """
+        {"name": "public.slips", "via": {"table": "public.payments", "on": {"payment": "id"}}}""");
+  }
+
+  private List<String> faults() throws Exception {
+    return store.verifier().survey().getFaultsList().stream().map(StoreFault::getDetail).toList();
+  }
+}
