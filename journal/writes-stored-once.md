@@ -47,8 +47,8 @@ the mark is kept for 256 groups of senders, and it spoils only its own.
 A forgotten sender may come back with new writes. Its entry then vouches only for ids from its first batch that is not a resend. The
 log records that flag, because a follower may have dropped a sender that its primary still knew.
 
-A first sending is never doubted, or an idle client's next write would fail. So the memory also bounds how late an original may arrive
-after its resend: about 50,000 other senders must not have written to the shard in between.
+A forgotten sender's first sending may be an original that has arrived after its resend. So it is doubted too, and a sender that still waits
+[restarts](bugs/known-8-forgotten-repeats.md).
 
 ## Idempotency keys
 
@@ -56,7 +56,7 @@ The plan was to keep a hash, as something that reveals nothing. But subject ids 
 order or card number, so a hash confirms a guess for as long as it stays. On a quiet shard that is for ever. So the log keeps the hash
 inside the subject's record, the table keeps it with the subject and generation, and purges and scrubs remove both.
 
-The bound is a count, the shard's last 250,000 keys, since a time would need a clock in the log and would not bound memory. The hash
+The bound is a count, the shard's last 250,000 keys, and [more while they are young](bugs/known-8-forgotten-repeats.md). The hash
 has 128 bits because a false match loses a confirmed write.
 
 | A full table of keys | Heap | Copying it, which holds up the engine at a checkpoint | Judging a key | Applying one |

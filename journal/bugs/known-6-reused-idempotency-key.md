@@ -14,7 +14,7 @@ The shard kept a hash of the key alone.
 
 ## Fix
 
-The low 64 bits of the hash now also cover the row, and the value's size and CRC-32C. The same high half with another low half is
+The low 64 bits of the hash are now those of a SHA-256 over the key, the row and the whole value. The same high half with another low half is
 a reused key, and is turned away as invalid. A record has the same layout as before.
 
 Keys that 0.2.0 stored cannot be compared, and match any write until they age out. Turning those away would have failed true
@@ -22,9 +22,13 @@ repeats across the upgrade.
 
 ## Test
 
-`ResentWritesTest.aKeyThatWasGivenToAnotherWriteIsTurnedAwayEvenAfterARestart`, and `RepeatsTest` for old keys.
+`ResentWritesTest.aKeyThatWasGivenToAnotherWriteIsTurnedAwayEvenAfterARestart` and `anotherValueOfTheSameSizeAndChecksumIsNoRepeat`, and `RepeatsTest` for old keys.
 
 ## Cost
 
-A CRC of each keyed value and a second short SHA-256 on the gate's loop; not measured. Writes with no key pay nothing. Two
+A SHA-256 of each keyed value, on the thread that received it, and a second reading of a keyed upload's file; not measured. Writes with no key pay nothing. Two
 different keys share a high half about once in 10^14 writes, and the second is then refused, not lost.
+
+## What failed
+
+The first fix covered the value by its size and CRC-32C. An independent tester of the core got 200 for another value, since all values of one size that end in their own CRC have the same one.

@@ -1,4 +1,4 @@
-# A repeat is stored again once the shard has forgotten it (open)
+# A repeat was stored again once the shard had forgotten it
 
 ## Found by
 
@@ -6,28 +6,43 @@ The developers, who had written it into the manual as a limit.
 
 ## How it showed
 
-In tests of the table with small bounds: a key is new again after enough other keys, and so is an original that arrives after its resend once its sender has been dropped. Neither was run on real processes.
+In tests of the table: a key was new again after 250,000 others, however soon. So was an original that arrived after its resend, once its sender had been dropped.
 
 ## Cause
 
-Both tables are bounded by count and held in memory. A key has no age, and a first sending is never doubted.
+Both tables were bounded by count alone. A key had no age, and a first sending was never doubted.
 
 ## Fix
 
-None. There was no time to build one.
+**Keys** stay for two minutes, and the last 250,000 for longer as before. A primary whose table is full of young keys answers 429 to a new one. Each process
+counts ages on its own monotonic clock from when it applied or loaded a key, so no clock is in the log and no format changed. A copy with a smaller heap may have to drop young keys. It is then full itself, and takes no key for new until those are old.
+
+Some limit must stay. A key is any text, so a forgotten one cannot be told from a new one, and no bounded table holds them all. Callers are now told the limit as a time, which they can keep to.
+
+**A first sending** from a sender that may have been forgotten is not stored. The answer names a start time that the shard will believe. A client that still waits on that stream
+knows that it sent the write only once. It ends its earlier writes as unknown, raises its start, and sends the rest again. Nobody hears the answer to a late original.
+
+Only a sender that says it can restart is doubted, since the 0.2.0 client would never write to that shard again. The changelog says to upgrade apps.
 
 ## Test
 
-`StoredWritesTest.aKeyIsNotNewHoweverManyOthersCameJustAfterIt` and `anOriginalThatComesAfterItsResendIsNotNewThoughItsSenderIsForgotten` are expected to fail.
+`StoredWritesTest`: `aKeyIsNotNewHoweverManyOthersCameJustAfterIt`, `anOriginalThatComesAfterItsResendIsNotNewThoughItsSenderIsForgotten` and the three beside them.
+`WritesTest`: `aForgottenSenderRestartsAndItsWritesAreAccepted` and `aSenderThatRestartsSendsNoneOfItsEarlierWritesAgain`.
+
+On a real node with a 640 MiB heap, a keyed append was followed by 600,000 other keys in 8 s. Of those, 100,000 were turned away. The append's repeat got 200 before and after a crash, and the log held it once.
+The late original was not run on real processes.
 
 ## Cost
 
-None.
+A shard takes 4,000 to 16,000 keyed writes a second without end, by its heap, where it had no limit. One that restarts when nearly full turns new keys away for up to two minutes.
+The table and its file grow to between two and eight times their old size under such a load, and a key is looked up in as many more blocks. Writes with no key pay nothing.
+
+A forgotten sender pays a round trip. An upload that outlasts 50,000 other senders is sent again, or is `Unreachable` if it was too large to keep.
 
 ## What failed
 
 These were rejected on paper.
 
-- **Answering "unknown" for a key.** A forgotten key looks like a new one, so every keyed write would get it. Keys need a table on disk, kept for a stated time, that snapshots, rebuilds and purges cover.
-- **Doubting first sendings.** Every client that had been idle would get an unknown outcome for a fresh write. The client must first learn to take a new sender id when told that it was forgotten.
-- **Dropping senders that never resent first.** It only moves the bound.
+- **Keys on disk.** They would lift the limit on the rate, but snapshots, rebuilds and purges must cover them, and the gate's loop would read files.
+- **A filter of forgotten keys.** It confirms a guess about an erased subject, and cannot be purged.
+- **A new sender id for a forgotten sender.** Its late writes could then undo newer ones.

@@ -26,7 +26,19 @@ class Sendings {
     return Sender.newBuilder()
         .setId(SENDER_IDS.longs().filter(id -> id != 0).findFirst().orElseThrow())
         .setStartedAtMs(System.currentTimeMillis())
+        .setRestarts(true)
         .build();
+  }
+
+  /** Whether the node has forgotten the sender, and stored nothing of this first sending. */
+  static boolean asksForRestart(Rejection rejection) {
+    return rejection.getTurnedAway().getRestartAtMs() != 0;
+  }
+
+  /** The sender as the node that asked for its restart will believe it. */
+  static Sender restarted(Sender sender, Rejection asking) {
+    long atMs = Math.max(System.currentTimeMillis(), asking.getTurnedAway().getRestartAtMs());
+    return sender.toBuilder().setStartedAtMs(atMs).build();
   }
 
   static boolean notPrimary(Rejection rejection) {
@@ -43,7 +55,7 @@ class Sendings {
     inFlight = false;
   }
 
-  /** The node rejected the caller before it read the write. */
+  /** The node rejected the caller or the sender, and took no notice of the write. */
   final void notReceived() {
     inFlight = false;
   }

@@ -21,6 +21,9 @@ final class SentWrites {
   private long newestBatchId;
   private long highestAnsweredId;
 
+  /** Where the sender last restarted, which may be inside a batch. */
+  private long vouchedFrom;
+
   /** Writes from this id on have not been sent on the present stream. */
   private long resendFromId = 1;
 
@@ -42,7 +45,7 @@ final class SentWrites {
 
   /** No write with a lower id will be sent again. */
   long settledBelow() {
-    return byFirstId.isEmpty() ? nextId : byFirstId.firstKey();
+    return byFirstId.isEmpty() ? nextId : Math.max(vouchedFrom, byFirstId.firstKey());
   }
 
   /** The write, if it has no outcome yet. */
@@ -136,6 +139,17 @@ final class SentWrites {
       }
       entry = byFirstId.higherEntry(base);
     }
+  }
+
+  /** Gives up on every write with a lower id. */
+  void settleBelow(long id, Function<PendingWrite, Outcome> how, List<PendingWrite> ended) {
+    for (long at = settledBelow(); at < id; at = nextHeldAfter(at)) {
+      PendingWrite pending = get(at);
+      if (pending != null) {
+        answer(at, 1, how.apply(pending), ended);
+      }
+    }
+    vouchedFrom = id;
   }
 
   /** Gives up on every write that was first sent no later than the given time. */

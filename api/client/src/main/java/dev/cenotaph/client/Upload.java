@@ -15,6 +15,7 @@ import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Upload {
   private final PrimarySearch search;
   private final Sendings sendings = new Sendings();
   private Sender sender = Sendings.newSender();
+  private boolean dropsRepeats;
   private int piecesSent;
   private @Nullable Deadline retryUntil;
 
@@ -61,6 +63,11 @@ final class Upload {
 
   private WriteReply send(Connection node)
       throws IOException, InterruptedException, StatusException {
+    try {
+      dropsRepeats = route.dropsRepeats(node, deadline).get();
+    } catch (ExecutionException e) {
+      throw Status.fromThrowable(e).asException();
+    }
     BlockingClientCall<Mutation, WriteReply> call =
         ClientCalls.blockingClientStreamingCall(
             node.redialed(), RowsGrpc.getUploadMethod(), CallOptions.DEFAULT);
@@ -110,6 +117,13 @@ final class Upload {
       return Outcomes.ACCEPTED;
     }
     Rejection rejection = reply.getRejections(0);
+    if (Sendings.asksForRestart(rejection)) {
+      sendings.notReceived();
+      sender = Sendings.restarted(sender, rejection);
+      return pause(Duration.ZERO)
+          ? null
+          : new Outcome.Unreachable(Outcomes.describe(node.node(), rejection));
+    }
     Outcome outcome = sendings.rejected(node.node(), rejection);
     return outcome != null || pause(search.failed(rejection))
         ? outcome
@@ -137,7 +151,8 @@ final class Upload {
     if (retryUntil == null) {
       retryUntil = Deadline.after(deadline.toNanos(), TimeUnit.NANOSECONDS);
     }
-    if (route.closed() || !value.repeatable() || retryUntil.isExpired()) {
+    boolean safe = dropsRepeats || !sendings.maybeStored();
+    if (route.closed() || !safe || !value.repeatable() || retryUntil.isExpired()) {
       return false;
     }
     TimeUnit.NANOSECONDS.sleep(pause.toNanos());

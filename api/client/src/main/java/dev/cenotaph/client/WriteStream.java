@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Batches one shard's writes onto one stream to its primary.
  *
  * <p>When the stream breaks or the primary changes, a new stream first carries the unanswered
- * writes again, in order and with their ids, by which the shard stores each once. Only so many are
- * unanswered at a time, so that a node that is not ready, or has just taken over, is not flooded.
- * None is waited for by itself, since it may be a refusal whose audit is slow.
+ * writes again, in order and with their ids, by which the shard stores each once. A node that does
+ * not say that it will is sent nothing again. Only so many are unanswered at a time, so that a node
+ * that is not ready, or has just taken over, is not flooded. None is waited for by itself, since it
+ * may be a refusal whose audit is slow.
  *
  * <p>A write is handed to gRPC only when the stream is ready, so one that is still queued here is
  * known not to be stored. Callbacks run with no lock held.
@@ -37,10 +38,16 @@ final class WriteStream {
   private final FlushSchedule schedule;
   private final Ticker ticker;
   private final long deadlineNanos;
-  private final Sender sender = Sendings.newSender();
   private final PrimarySearch search;
   private final SentWrites sent = new SentWrites();
   private final WriteQueue queue;
+
+  /**
+   * Writes that may be on a node that would store them again. They have ended, but nobody knows.
+   */
+  private final List<PendingWrite> stranded = new ArrayList<>();
+
+  private Sender sender = Sendings.newSender();
   private @Nullable Call call;
   private long reopenAtNanos = System.nanoTime();
   private boolean probing;
@@ -103,6 +110,8 @@ final class WriteStream {
 
   private void endAll(Outcome notStored, List<PendingWrite> ended) {
     long now = System.nanoTime();
+    ended.addAll(stranded);
+    stranded.clear();
     sent.expire(now, pending -> pending.givenUp(notStored), ended);
     queue.expire(now, () -> notStored, ended);
   }
@@ -129,11 +138,15 @@ final class WriteStream {
   }
 
   private void resume() {
+    List<PendingWrite> ended;
     Call opening;
     synchronized (this) {
+      ended = List.copyOf(stranded);
+      stranded.clear();
       opening = advance(System.nanoTime(), /* scheduled= */ false);
     }
     open(opening);
+    PendingWrite.deliver(ended, budget);
   }
 
   /** Ends the stream, and has another opened after the pause. */
@@ -148,6 +161,9 @@ final class WriteStream {
     Call over = call;
     call = null;
     if (over != null) {
+      if (over.keepsRepeats) {
+        sent.expire(System.nanoTime(), this::timedOut, stranded);
+      }
       sent.rewind();
       // The call may tell its listener at once, which must not happen under the lock.
       over.node.after(Duration.ZERO, over::cancel);
@@ -195,12 +211,26 @@ final class WriteStream {
     if (opening == null) {
       return;
     }
+    route
+        .dropsRepeats(opening.node, Duration.ofNanos(deadlineNanos))
+        .whenComplete(
+            (drops, failure) -> {
+              if (failure == null) {
+                start(opening, drops);
+              } else {
+                opening.onClose(Status.fromThrowable(failure), new Metadata());
+              }
+            });
+  }
+
+  private void start(Call opening, boolean dropsRepeats) {
     opening.node.redial();
     opening.rpc.start(opening, new Metadata());
     opening.rpc.request(Integer.MAX_VALUE);
     boolean probed;
     synchronized (this) {
       opening.started = true;
+      opening.keepsRepeats = !dropsRepeats;
       probed = probing;
       if (!opening.equals(call)) {
         opening.node.after(Duration.ZERO, opening::cancel);
@@ -262,6 +292,7 @@ final class WriteStream {
     private final Connection node;
     private final ClientCall<WriteBatch, WriteReply> rpc;
     private boolean started;
+    private boolean keepsRepeats;
     private boolean everAnswered;
     private boolean expecting = true;
     private long expectingSinceNanos = System.nanoTime();
@@ -346,6 +377,10 @@ final class WriteStream {
     private @Nullable Rejection reject(WriteReply reply, List<PendingWrite> ended) {
       Rejection passing = null;
       for (Rejection rejection : reply.getRejectionsList()) {
+        if (Sendings.asksForRestart(rejection)) {
+          restartSender(rejection, ended);
+          return rejection;
+        }
         PendingWrite pending = sent.get(rejection.getId());
         // A write that has passed its deadline is gone, but its answer still shows progress.
         Outcome outcome =
@@ -357,6 +392,13 @@ final class WriteStream {
         }
       }
       return passing;
+    }
+
+    /** The node has forgotten the sender, and so the fate of the writes before this one. */
+    private void restartSender(Rejection first, List<PendingWrite> ended) {
+      sent.settleBelow(first.getId(), WriteStream.this::timedOut, ended);
+      sent.forEach(Sendings::notReceived);
+      sender = Sendings.restarted(sender, first);
     }
 
     private void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {

@@ -7,6 +7,8 @@ import dev.cenotaph.protocol.v1.AckReply;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.CountRequest;
+import dev.cenotaph.protocol.v1.DropsRepeatsReply;
+import dev.cenotaph.protocol.v1.DropsRepeatsRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Reason;
@@ -60,6 +62,7 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   final AtomicInteger uploadsToBreak = new AtomicInteger();
 
   volatile Status refusal = Status.OK;
+  volatile boolean keepsRepeats;
   volatile boolean silentReads;
   volatile boolean silentUploads;
   volatile boolean stallsAfterOnePiece;
@@ -87,6 +90,11 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
     void turnAway(TurnedAway.Cause cause) {
       reject(Rejection.newBuilder().setTurnedAway(TurnedAway.newBuilder().setCause(cause)));
+    }
+
+    void askForRestart(long atMs) {
+      TurnedAway.Builder why = TurnedAway.newBuilder().setCause(TurnedAway.Cause.OUTCOME_UNKNOWN);
+      reject(Rejection.newBuilder().setTurnedAway(why.setRestartAtMs(atMs)));
     }
 
     void stayOut() {
@@ -117,6 +125,15 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   List<String> keys() {
     return writes.stream().map(received -> received.write().getKey()).toList();
+  }
+
+  @Override
+  public void dropsRepeats(DropsRepeatsRequest request, StreamObserver<DropsRepeatsReply> replies) {
+    if (keepsRepeats) {
+      super.dropsRepeats(request, replies);
+    } else {
+      answer(replies, DropsRepeatsReply.getDefaultInstance());
+    }
   }
 
   @Override

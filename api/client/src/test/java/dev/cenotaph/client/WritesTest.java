@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -24,6 +23,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class WritesTest {
@@ -191,18 +193,67 @@ class WritesTest {
     assertThat(ledger.count("s").get()).isEqualTo(2);
   }
 
-  /** Like a node of 0.1.0, these ignore the sender, and nothing in their answers says otherwise. */
-  @Test
-  void aWriteThatMayBeStoredIsNotSentAgainToANodeThatKeepsRepeats() throws Exception {
-    node.staySilent();
-    CompletableFuture<Outcome> sent = ledger(OPTIONS).tryWrite(put("sent"));
-    await().until(() -> node.writes.size() == 1);
-    cluster.kill("ledger-0");
+  /** A node that ignored the sender has not noted the write, so an upgrade makes no difference. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2000000, true", "2000000, false"})
+  void aWriteThatMayBeOnANodeThatKeepsRepeatsIsNotSentAgain(int bytes, boolean upgraded)
+      throws Exception {
+    FakeRows old = cluster.store("files", StoreKind.BLOB, new FakeRows());
+    old.keepsRepeats = true;
+    old.silentUploads = true;
+    old.staySilent();
+    StoreClient files = cluster.client(OPTIONS).store("files");
+    CompletableFuture<Outcome> sent = files.tryWrite(Write.put("s", 1, "sent", zeros(bytes)));
+    await().until(() -> old.writes.size() + old.uploads.size() == 1);
+    cluster.kill("files-0");
     FakeRows restarted = new FakeRows();
-    cluster.restart("ledger-0", restarted);
-    sent.get();
+    restarted.keepsRepeats = !upgraded;
+    cluster.restart("files-0", restarted);
 
-    KnownBug.expectedToFail("known-9", () -> assertThat(restarted.keys()).isEmpty());
+    assertThat(sent.get()).isInstanceOf(Outcome.Unknown.class);
+    assertThat(files.write(put("later")).get()).isEqualTo(Outcomes.ACCEPTED);
+    assertThat(restarted.keys()).containsExactly("later");
+    assertThat(restarted.uploads).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000_000})
+  void aForgottenSenderRestartsAndItsWritesAreAccepted(int bytes) throws Exception {
+    FakeRows files = cluster.store("files", StoreKind.BLOB, new FakeRows());
+    long mark = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    files.script =
+        write -> {
+          if (write.sender().getRestarts() && write.sender().getStartedAtMs() < mark) {
+            write.askForRestart(mark);
+          } else if (write.sender().getStartedAtMs() == mark) {
+            write.accept();
+          }
+        };
+    StoreClient client = cluster.client(OPTIONS).store("files");
+
+    assertThat(
+            Futures.all(
+                    List.of("a", "b", "c"),
+                    key -> client.tryWrite(Write.put("s", 1, key, zeros(bytes))))
+                .get())
+        .containsOnly(Outcomes.ACCEPTED);
+  }
+
+  @Test
+  void aSenderThatRestartsSendsNoneOfItsEarlierWritesAgain() throws Exception {
+    node.staySilent();
+    StoreClient ledger = ledger(OPTIONS);
+    CompletableFuture<Outcome> earlier = ledger.tryWrite(put("earlier"));
+    CompletableFuture<Outcome> doubted = ledger.tryWrite(put("doubted"));
+    await().until(() -> node.writes.size() == 2);
+    node.script = FakeRows.Received::accept;
+
+    List.copyOf(node.writes).get(1).askForRestart(1);
+
+    assertThat(earlier.get()).isInstanceOf(Outcome.Unknown.class);
+    assertThat(doubted.get()).isEqualTo(Outcomes.ACCEPTED);
+    assertThat(node.keys()).containsExactly("earlier", "doubted", "doubted");
+    assertThat(List.copyOf(node.writes).get(2).sender().getSettledBelow()).isEqualTo(2);
   }
 
   @Test

@@ -5,16 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /** A row's bytes. Only a blob can be too large for memory. */
 public sealed interface Value {
   Value EMPTY = new InMemory(ByteString.EMPTY);
 
   long size();
-
-  /** The CRC-32C of the bytes. */
-  int checksum();
 
   InputStream open() throws IOException;
 
@@ -26,13 +22,6 @@ public sealed interface Value {
     @Override
     public long size() {
       return bytes.size();
-    }
-
-    @Override
-    public int checksum() {
-      CRC32C checksum = new CRC32C();
-      bytes.asReadOnlyByteBufferList().forEach(checksum::update);
-      return (int) checksum.getValue();
     }
 
     @Override

@@ -19,6 +19,8 @@ import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,11 +29,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that are sent again, to a node with real files. */
 class ResentWritesTest {
@@ -284,6 +288,27 @@ class ResentWritesTest {
       assertThat(rows()).containsExactly("a=1");
       node.close();
       node.serve(NO_TRIMMING);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, Limits.VALUE_BYTES + 16})
+  void anotherValueOfTheSameSizeAndChecksumIsNoRepeat(int size) throws Exception {
+    start(StoreKind.BLOB);
+    assertThat(send(endingInItsChecksum(size, 1))).containsExactly("accepted");
+    assertThat(send(endingInItsChecksum(size, 2))).containsExactly("INVALID");
+    assertThat(send(endingInItsChecksum(size, 1))).containsExactly("accepted");
+  }
+
+  /** All such values have the same CRC-32C. */
+  private Write endingInItsChecksum(int size, int content) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN).putInt(content);
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.array(), 0, size - Integer.BYTES);
+    bytes.putInt(size - Integer.BYTES, (int) crc.getValue());
+    try (Upload upload = node.store().upload("ann", 1)) {
+      upload.append(ByteString.copyFrom(bytes.array()));
+      return new Write(0, "ann", 1, "a", upload.finish(), null, "order-1");
     }
   }
 }

@@ -2,9 +2,12 @@ package dev.cenotaph.engines.repeats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.engines.Value;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +29,16 @@ public record IdempotencyKey(String subject, long generation, long high, long lo
     return new IdempotencyKey(subject, generation, hash.getLong(), hash.getLong());
   }
 
-  /** This name, given to a put or (with no value) a delete. */
-  public IdempotencyKey forWrite(String row, @Nullable Value value) {
-    Hasher write = Hashing.sha256().newHasher().putString(row + "\n", UTF_8);
+  /** This name, given to a put or (with no value) a delete. It reads the whole value. */
+  public IdempotencyKey forWrite(String row, @Nullable Value value) throws IOException {
+    Hasher write = Hashing.sha256().newHasher().putLong(high).putLong(low);
+    write.putString(row + (value == null ? "\n-" : "\n+"), UTF_8);
     if (value != null) {
-      write.putLong(value.size()).putInt(value.checksum());
+      try (InputStream bytes = value.open()) {
+        bytes.transferTo(Funnels.asOutputStream(write));
+      }
     }
-    return new IdempotencyKey(subject, generation, high, low ^ write.hash().asLong());
+    return new IdempotencyKey(subject, generation, high, write.hash().asLong());
   }
 
   /** Why the text cannot be a key, or null if it can. */

@@ -29,6 +29,9 @@ final class KeyBlock {
   private byte[] subjects = {};
   private int size;
 
+  /** When the next block was started. */
+  long closedAtNanos;
+
   KeyBlock() {}
 
   KeyBlock(KeyBlock original) {

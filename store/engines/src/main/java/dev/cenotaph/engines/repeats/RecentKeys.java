@@ -11,17 +11,34 @@ import java.util.List;
 /**
  * The newest idempotency keys, in blocks that are dropped whole. Only the last block ever changes,
  * so copies share the others.
+ *
+ * <p>A block goes once there are enough others and it is old. The primary takes no new key while
+ * the table is {@link #full}, so only a copy with less room ever drops a young block, and that copy
+ * is then full itself until the block would have been old. Ages count from when this process added
+ * or loaded a key, which is never before the key was first sent.
  */
 final class RecentKeys {
   private static final int FULL_BLOCKS = 8;
 
+  private final KeyBounds bounds;
   private final int blockKeys;
+  private final int maxBlocks;
   private final List<KeyBlock> oldestFirst = new ArrayList<>();
 
-  /** Remembers at least this many keys, and up to an eighth more. */
-  RecentKeys(int keys) {
-    blockKeys = (keys + FULL_BLOCKS - 1) / FULL_BLOCKS;
-    checkArgument(blockKeys <= KeyBlock.MAX_KEYS, "%s keys are too many", keys);
+  RecentKeys(KeyBounds bounds) {
+    this.bounds = bounds;
+    blockKeys = (bounds.least() + FULL_BLOCKS - 1) / FULL_BLOCKS;
+    checkArgument(blockKeys <= KeyBlock.MAX_KEYS, "%s keys are too many", bounds.least());
+    maxBlocks = Math.max(FULL_BLOCKS, bounds.most() / blockKeys);
+  }
+
+  /** Whether another key could push out one whose write may still be sent again. */
+  boolean full() {
+    return oldestFirst.size() > maxBlocks && !oldestIsOld();
+  }
+
+  private boolean oldestIsOld() {
+    return bounds.clock().read() - oldestFirst.get(0).closedAtNanos >= bounds.kept().toNanos();
   }
 
   boolean contains(IdempotencyKey key) {
@@ -34,18 +51,38 @@ final class RecentKeys {
   }
 
   boolean containsName(IdempotencyKey key) {
-    return oldestFirst.stream().anyMatch(block -> block.containsName(key));
+    for (KeyBlock block : oldestFirst) {
+      if (block.containsName(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void add(IdempotencyKey key) {
-    if (contains(key)) {
-      return;
+    if (!contains(key)) {
+      append(key);
     }
+  }
+
+  private void append(IdempotencyKey key) {
     if (oldestFirst.isEmpty() || newest().size() >= blockKeys) {
-      oldestFirst.add(new KeyBlock());
+      startBlock();
     }
     newest().add(key);
-    if (oldestFirst.size() > FULL_BLOCKS + 1) {
+  }
+
+  private void startBlock() {
+    if (!oldestFirst.isEmpty()) {
+      newest().closedAtNanos = bounds.clock().read();
+    }
+    oldestFirst.add(new KeyBlock());
+    dropSurplus();
+  }
+
+  private void dropSurplus() {
+    while (oldestFirst.size() > maxBlocks + 1
+        || (oldestFirst.size() > FULL_BLOCKS + 1 && oldestIsOld())) {
       oldestFirst.remove(0);
     }
   }
@@ -56,6 +93,7 @@ final class RecentKeys {
     for (int i = 0; i < oldestFirst.size(); i++) {
       KeyBlock block = oldestFirst.get(i);
       KeyBlock kept = new KeyBlock();
+      kept.closedAtNanos = block.closedAtNanos;
       block
           .keys()
           .filter(key -> !tombstones.cover(key.subject(), key.generation()))
@@ -73,7 +111,9 @@ final class RecentKeys {
     }
   }
 
+  /** Old keys that were loaded would pass for young, and take the room of new ones. */
   void save(SavedWrites.Builder saved) {
+    dropSurplus();
     oldestFirst.stream()
         .flatMap(KeyBlock::keys)
         .forEach(
@@ -88,7 +128,8 @@ final class RecentKeys {
 
   void load(SavedWrites saved) {
     for (SavedKey key : saved.getKeysList()) {
-      add(new IdempotencyKey(key.getSubject(), key.getGeneration(), key.getHigh(), key.getLow()));
+      append(
+          new IdempotencyKey(key.getSubject(), key.getGeneration(), key.getHigh(), key.getLow()));
     }
   }
 

@@ -13,7 +13,7 @@ final class SenderIds {
   private static final long NOT_YET = Long.MAX_VALUE;
   private static final int LEAST_SHIFT = 512;
 
-  private final long startedAtMs;
+  private long startedAtMs;
 
   /** Nothing is known of lower ids. */
   private long floor;
@@ -46,21 +46,39 @@ final class SenderIds {
     stored.or(original.stored);
   }
 
+  /** For a write that may have been stored before its sender was forgotten. */
+  static Verdict judgeUnknown(Sender sender) {
+    if (sender.getResent()) {
+      return Verdict.FORGOTTEN;
+    }
+    return sender.getRestarts() ? Verdict.DOUBTED : Verdict.NEW;
+  }
+
   Verdict judge(Sender sender, long id) {
     if (id < floor) {
       return Verdict.FORGOTTEN;
     }
+    if (sender.getRestarts() && sender.getStartedAtMs() < startedAtMs) {
+      // It is from a stream that the sender gave up when it restarted.
+      return judgeUnknown(sender);
+    }
     if (id - firstBit < stored.size() && stored.get((int) (id - firstBit))) {
       return Verdict.STORED;
     }
-    if (sender.getResent() && id < knownFrom) {
-      return Verdict.FORGOTTEN;
+    boolean vouchedFor = sender.getRestarts() && sender.getStartedAtMs() > startedAtMs;
+    Verdict doubt = id < knownFrom && !vouchedFor ? judgeUnknown(sender) : Verdict.NEW;
+    if (doubt != Verdict.NEW) {
+      return doubt;
     }
     return id - firstBit < stored.length() ? Verdict.OVERTAKEN : Verdict.NEW;
   }
 
   /** Notes a stored write. Only the newest {@code window} ids are kept. */
   void add(Sender sender, long id, int window) {
+    if (sender.getStartedAtMs() > startedAtMs) {
+      startedAtMs = sender.getStartedAtMs();
+      knownFrom = Math.min(knownFrom, sender.getSettledBelow());
+    }
     if (knownFrom == NOT_YET && !sender.getResent()) {
       knownFrom = id;
     }

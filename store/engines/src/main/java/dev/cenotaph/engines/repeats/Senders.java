@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The senders that wrote last, within a memory budget.
  *
  * <p>Of those that it has dropped it keeps only how late any of them started. A sender that is not
- * here, and started later than that, has stored nothing. This compares numbers that never change,
- * so it holds whatever the senders' clocks say.
+ * here, and started later than that, has stored nothing. This compares a sender's start with its
+ * own earlier ones, so it holds whatever the senders' clocks say.
  */
 final class Senders {
   /** Senders are grouped by id, so that one whose clock is far ahead casts doubt on few others. */
@@ -39,7 +39,13 @@ final class Senders {
     if (ids != null) {
       return ids.judge(sender, id);
     }
-    return sender.getResent() && perhapsForgotten(sender) ? Verdict.FORGOTTEN : Verdict.NEW;
+    return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender) : Verdict.NEW;
+  }
+
+  long restartAtMs(Sender sender) {
+    SenderIds ids = find(sender);
+    return Math.max(
+        forgottenBeforeMs[groupOf(sender.getId())], ids == null ? 0 : ids.startedAtMs() + 1);
   }
 
   void add(Sender sender, long id) {

@@ -14,11 +14,10 @@ public final class StoredWrites {
    *
    * @param senderBytes the memory for all senders together
    * @param idsPerSender how far behind its newest write a sender may resend
-   * @param keys how many idempotency keys, at least
    */
-  public record Bounds(long senderBytes, int idsPerSender, int keys) {
-    /** About 50,000 senders in 8 MiB. The keys take about 21 MiB if they are all in use. */
-    public static final Bounds DEFAULT = new Bounds(8 << 20, 1 << 23, 250_000);
+  public record Bounds(long senderBytes, int idsPerSender, KeyBounds keys) {
+    /** About 50,000 senders in 8 MiB. */
+    public static final Bounds DEFAULT = new Bounds(8 << 20, 1 << 23, KeyBounds.DEFAULT);
   }
 
   private final Bounds bounds;
@@ -42,7 +41,13 @@ public final class StoredWrites {
       return keys.contains(stamp.key()) ? Verdict.STORED : Verdict.KEY_REUSED;
     }
     Sender sender = stamp.sender();
-    return sender == null ? Verdict.NEW : senders.judge(sender, stamp.id());
+    Verdict verdict = sender == null ? Verdict.NEW : senders.judge(sender, stamp.id());
+    return verdict == Verdict.NEW && stamp.key() != null && keys.full() ? Verdict.NO_ROOM : verdict;
+  }
+
+  /** The earliest start with which a sender that was {@link Verdict#DOUBTED} is believed. */
+  public long restartAtMs(Sender sender) {
+    return senders.restartAtMs(sender);
   }
 
   public void add(Stamp stamp) {

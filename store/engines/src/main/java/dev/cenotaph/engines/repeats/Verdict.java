@@ -12,5 +12,12 @@ public enum Verdict {
    */
   OVERTAKEN,
   /** The shard no longer knows, so it must neither store the write nor confirm it. */
-  FORGOTTEN
+  FORGOTTEN,
+  /**
+   * It is a first sending, but may have come after its resend, which the shard would no longer
+   * know. Only a sender that still waits for the answer can tell that it has not.
+   */
+  DOUBTED,
+  /** Its key is new, and cannot be remembered yet. */
+  NO_ROOM
 }

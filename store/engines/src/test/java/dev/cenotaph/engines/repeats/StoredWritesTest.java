@@ -1,14 +1,17 @@
 package dev.cenotaph.engines.repeats;
 
+import static dev.cenotaph.engines.repeats.Verdict.DOUBTED;
 import static dev.cenotaph.engines.repeats.Verdict.FORGOTTEN;
 import static dev.cenotaph.engines.repeats.Verdict.NEW;
+import static dev.cenotaph.engines.repeats.Verdict.NO_ROOM;
 import static dev.cenotaph.engines.repeats.Verdict.OVERTAKEN;
 import static dev.cenotaph.engines.repeats.Verdict.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
+import com.google.common.base.Ticker;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -18,7 +21,12 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StoredWritesTest {
-  private static final Bounds THREE_SENDERS = new Bounds(4 * SenderIds.OVERHEAD_BYTES - 1, 700, 80);
+  private static final Bounds THREE_SENDERS =
+      new Bounds(4 * SenderIds.OVERHEAD_BYTES - 1, 700, KeyBounds.newest(80));
+
+  private static final Duration KEPT = Duration.ofMinutes(2);
+
+  private long nanos;
 
   /** All in one group, so that each that is forgotten casts doubt on the others. */
   private static Sender.Builder sender(int number) {
@@ -56,28 +64,103 @@ class StoredWritesTest {
     assertThat(table.judge(again(1, 3))).isEqualTo(NEW);
   }
 
+  private static Stamp restarting(long startedAtMs, long id, boolean resent) {
+    Sender.Builder sender = sender(1).setRestarts(true).setStartedAtMs(startedAtMs);
+    return new Stamp(sender.setSettledBelow(id).setResent(resent).build(), id, false, null);
+  }
+
   @Test
   void anOriginalThatComesAfterItsResendIsNotNewThoughItsSenderIsForgotten() {
     StoredWrites table = new StoredWrites(THREE_SENDERS);
-    table.add(again(1, 1));
+    table.add(restarting(1, 1, true));
     for (int sender = 2; sender <= 4; sender++) {
       table.add(first(sender, 1));
     }
+    assertThat(table.judge(restarting(1, 1, false))).isEqualTo(DOUBTED);
+    assertThat(table.judge(restarting(1, 2, false))).isEqualTo(DOUBTED);
 
-    KnownBug.expectedToFail(
-        "known-8", () -> assertThat(table.judge(first(1, 1))).isNotEqualTo(NEW));
+    long restart = table.restartAtMs(restarting(1, 2, false).sender());
+    assertThat(table.judge(restarting(restart, 2, true))).isEqualTo(NEW);
+    table.add(restarting(restart, 2, true));
+    assertThat(table.judge(restarting(1, 1, false))).isEqualTo(FORGOTTEN);
+    assertThat(table.judge(restarting(1, 3, false))).isEqualTo(DOUBTED);
+    assertThat(table.judge(restarting(restart, 3, false))).isEqualTo(NEW);
+  }
+
+  @Test
+  void aCopyThatStillKnewARestartedSenderForgetsItByItsNewStart() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    table.add(restarting(1, 1, false));
+    table.add(restarting(50, 2, true));
+    for (int sender = 2; sender <= 4; sender++) {
+      table.add(first(sender, 1));
+    }
+    assertThat(table.judge(restarting(50, 2, true))).isEqualTo(FORGOTTEN);
+
+    table.add(restarting(50, 3, true));
+    assertThat(table.judge(restarting(50, 4, false))).isEqualTo(DOUBTED);
+    long restart = table.restartAtMs(restarting(50, 4, false).sender());
+    assertThat(table.judge(restarting(restart, 4, true))).isEqualTo(NEW);
+    table.add(restarting(restart, 4, true));
+    assertThat(table.judge(restarting(restart, 5, false))).isEqualTo(NEW);
   }
 
   @Test
   void aKeyIsNotNewHoweverManyOthersCameJustAfterIt() {
-    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    StoredWrites table = new StoredWrites(roomFor(160));
     Stamp original = keyed("ann", 1, "order");
     table.add(original);
-    for (int i = 0; i < 2 * THREE_SENDERS.keys(); i++) {
-      table.add(keyed("bob", 1, "order-" + i));
-    }
+    assertThat(fill(table, "first")).isEqualTo(160);
+    table = new StoredWrites(roomFor(160), table.copy().toMessage());
+    nanos += KEPT.toNanos() - 1;
+    assertThat(fill(table, "second")).isZero();
+    assertThat(table.judge(original)).isEqualTo(STORED);
 
-    KnownBug.expectedToFail("known-8", () -> assertThat(table.judge(original)).isNotEqualTo(NEW));
+    nanos++;
+    assertThat(table.copy().toMessage().getKeysCount()).isLessThanOrEqualTo(90);
+    assertThat(fill(table, "second")).isGreaterThanOrEqualTo(150);
+    assertThat(table.judge(original)).isEqualTo(NO_ROOM);
+  }
+
+  @Test
+  void aCopyWithLessRoomTakesNoKeyForNewUntilThoseThatItDroppedAreOld() {
+    StoredWrites table = new StoredWrites(roomFor(160));
+    for (int i = 0; i < 405; i++) {
+      table.add(keyed("ann", 1, "k" + i));
+    }
+    assertThat(table.toMessage().getKeysCount()).isLessThanOrEqualTo(170);
+    assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(NO_ROOM);
+    nanos += KEPT.toNanos();
+    assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(NEW);
+  }
+
+  @Test
+  void aShardKeepsAKeyThroughMoreOthersThanItKeepsForGood() {
+    StoredWrites table = new StoredWrites(Bounds.DEFAULT);
+    for (int i = 0; i < 300_000; i++) {
+      table.add(keyed("ann", 1, "k" + i));
+    }
+    assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(STORED);
+  }
+
+  private Bounds roomFor(int keys) {
+    Ticker clock =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nanos;
+          }
+        };
+    return new Bounds(1 << 20, 700, new KeyBounds(80, KEPT, keys, clock));
+  }
+
+  /** Adds keys as a primary does, and counts them. */
+  private static int fill(StoredWrites table, String prefix) {
+    int added = 0;
+    while (added < 1000 && table.judge(keyed("bob", 1, prefix + added)) == NEW) {
+      table.add(keyed("bob", 1, prefix + added++));
+    }
+    return added;
   }
 
   @Test

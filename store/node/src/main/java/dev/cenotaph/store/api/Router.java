@@ -81,17 +81,27 @@ record Router(NodeCopies node) {
   }
 
   /**
-   * Puts a rejection as a gRPC caller needs it. Where a shard has one copy there is no other node
-   * to go to, so the caller is told to try again later.
+   * Puts a rejection as a gRPC caller needs it. It is told to try again later where a shard has one
+   * copy, and so no other node to go to. So is one that names no sender: it may know of no copies,
+   * and take any other cause as final.
    */
-  TurnedAway explain(TurnedAway why, String subject) {
+  TurnedAway explain(TurnedAway why, String subject, boolean namesSender) {
     if (why.getCause() != TurnedAway.Cause.NOT_PRIMARY) {
       return why;
     }
     int shard = shardOf(subject);
     if (!node.replicated() && node.copy(shard) != null) {
-      return why.toBuilder().setCause(TurnedAway.Cause.OVERLOADED).setNoPrimary(true).build();
+      return later(why);
     }
+    TurnedAway pointed = towardPrimary(why, shard);
+    return namesSender ? pointed : later(pointed);
+  }
+
+  private static TurnedAway later(TurnedAway why) {
+    return why.toBuilder().setCause(TurnedAway.Cause.OVERLOADED).setNoPrimary(true).build();
+  }
+
+  private TurnedAway towardPrimary(TurnedAway why, int shard) {
     NodeSpec primary = node.primaryOf(shard);
     if (primary == null) {
       return why;

@@ -137,7 +137,10 @@ final class UploadCall implements StreamObserver<Mutation> {
   private Rejection explain(Rejection rejection) {
     return rejection.hasTurnedAway()
         ? rejection.toBuilder()
-            .setTurnedAway(requests.router().explain(rejection.getTurnedAway(), first.getSubject()))
+            .setTurnedAway(
+                requests
+                    .router()
+                    .explain(rejection.getTurnedAway(), first.getSubject(), first.hasSender()))
             .build()
         : rejection;
   }

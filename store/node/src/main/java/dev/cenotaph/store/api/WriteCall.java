@@ -185,7 +185,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       // A caller that names no sender may take every rejection for a write that left no trace.
       finish(Failure.OUTCOME_UNKNOWN.status(why.getDetail()));
     } else if (!writes.isEmpty()) {
-      TurnedAway told = requests.router().explain(why, writes.get(0).subject());
+      TurnedAway told = requests.router().explain(why, writes.get(0).subject(), namesSender);
       if (told.getCause() != why.getCause()) {
         writers.renew();
       }

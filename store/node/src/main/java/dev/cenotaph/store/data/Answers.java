@@ -16,8 +16,12 @@ public record Answers(Outcomes outcomes) {
   }
 
   public void turnAway(List<Write> writes, TurnedAway.Cause cause, String detail) {
+    turnAway(writes, TurnedAway.newBuilder().setCause(cause).setDetail(detail).build());
+  }
+
+  public void turnAway(List<Write> writes, TurnedAway why) {
     writes.forEach(this::discard);
-    outcomes.turnedAway(writes, TurnedAway.newBuilder().setCause(cause).setDetail(detail).build());
+    outcomes.turnedAway(writes, why);
   }
 
   public void notPrimary(List<Write> writes) {

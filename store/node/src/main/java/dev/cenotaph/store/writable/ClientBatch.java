@@ -38,19 +38,7 @@ public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, 
       return CompletableFuture.completedFuture(null);
     }
     Repeats.Sorted sorted = repeats.sort(admitted);
-    if (!sorted.tooLate().isEmpty()) {
-      answers.turnAway(
-          sorted.tooLate(),
-          TurnedAway.Cause.OUTCOME_UNKNOWN,
-          "The shard has stored later writes of this sender, or no longer knows of this one");
-    }
-    if (!sorted.reusingKeys().isEmpty()) {
-      answers.turnAway(
-          sorted.reusingKeys(),
-          TurnedAway.Cause.INVALID,
-          "This idempotency key was given to a write with another row or value, so nothing was"
-              + " stored. Give each write a key of its own");
-    }
+    sorted.turnedAway().forEach((why, those) -> answers.turnAway(those, why));
     if (sorted.writes().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -5,10 +5,14 @@ import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.engines.repeats.Verdict;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Write;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +26,31 @@ import org.jspecify.annotations.Nullable;
  * and with it every write that may never have been committed.
  */
 public final class Repeats {
-  /** A batch's writes, less those that must not be logged, with a stamp or null for each. */
+  private static final TurnedAway TOO_LATE =
+      because(
+          Cause.OUTCOME_UNKNOWN,
+          "The shard has stored later writes of this sender, or no longer knows of this one");
+  private static final TurnedAway KEY_REUSED =
+      because(
+          Cause.INVALID,
+          "This idempotency key was given to a write with another row or value, so nothing was"
+              + " stored. Give each write a key of its own");
+  private static final TurnedAway NO_ROOM =
+      because(
+          Cause.OVERLOADED,
+          "The shard has no room for another idempotency key until its oldest are two minutes old."
+              + " Try again, or give its node more heap");
+
+  /**
+   * A batch's writes that are to be logged, with a stamp or null for each, and the others.
+   *
+   * @param turnedAway in the order of each answer's first write
+   */
   record Sorted(
       List<Write> writes,
       List<@Nullable Stamp> stamps,
       BitSet repeated,
-      List<Write> tooLate,
-      List<Write> reusingKeys) {}
+      Map<TurnedAway, List<Write>> turnedAway) {}
 
   private final Supplier<StoredWrites> logged;
 
@@ -45,23 +67,16 @@ public final class Repeats {
     int size = admitted.size();
     var sorted =
         new Sorted(
-            new ArrayList<>(size),
-            new ArrayList<>(size),
-            new BitSet(),
-            new ArrayList<>(),
-            new ArrayList<>());
+            new ArrayList<>(size), new ArrayList<>(size), new BitSet(), new LinkedHashMap<>());
     StoredWrites table = logged.get();
     Write previous = null;
     for (Write write : admitted) {
       Stamp stamp = stampOf(write, previous);
       if (stamp != null) {
         Verdict verdict = judge(table, stamp, write);
-        if (verdict == Verdict.KEY_REUSED) {
-          sorted.reusingKeys().add(write);
-          continue;
-        }
-        if (verdict == Verdict.FORGOTTEN || verdict == Verdict.OVERTAKEN) {
-          sorted.tooLate().add(write);
+        TurnedAway why = objection(verdict, table, stamp);
+        if (why != null) {
+          sorted.turnedAway().computeIfAbsent(why, first -> new ArrayList<>()).add(write);
           continue;
         }
         if (verdict == Verdict.STORED) {
@@ -80,6 +95,23 @@ public final class Repeats {
     return sorted;
   }
 
+  private static @Nullable TurnedAway objection(Verdict verdict, StoredWrites table, Stamp stamp) {
+    return switch (verdict) {
+      case NEW, STORED -> null;
+      case KEY_REUSED -> KEY_REUSED;
+      case NO_ROOM -> NO_ROOM;
+      case FORGOTTEN, OVERTAKEN -> TOO_LATE;
+      case DOUBTED ->
+          TOO_LATE.toBuilder()
+              .setRestartAtMs(table.restartAtMs(Objects.requireNonNull(stamp.sender())))
+              .build();
+    };
+  }
+
+  private static TurnedAway because(Cause cause, String detail) {
+    return TurnedAway.newBuilder().setCause(cause).setDetail(detail).build();
+  }
+
   /**
    * Release 0.2.0 stored a key's name alone, so any write under such a name counts as its repeat.
    */
@@ -96,8 +128,7 @@ public final class Repeats {
   }
 
   private static @Nullable Stamp stampOf(Write write, @Nullable Write previous) {
-    IdempotencyKey name = nameOf(write);
-    IdempotencyKey key = name == null ? null : name.forWrite(write.key(), write.value());
+    IdempotencyKey key = write.keyHash();
     if (write.sender() == null) {
       return key == null ? null : new Stamp(null, 0, false, key);
     }

@@ -66,7 +66,8 @@ class RoutingTest {
     assertThat(all.getRejectionsList())
         .allSatisfy(
             each -> {
-              assertThat(each.getTurnedAway().getCause()).isEqualTo(Cause.NOT_PRIMARY);
+              assertThat(each.getTurnedAway().getCause()).isEqualTo(Cause.OVERLOADED);
+              assertThat(each.getTurnedAway().getNoPrimary()).isTrue();
               assertThat(each.getTurnedAway().getPrimary().getRpc()).isEqualTo("other:2");
             })
         .extracting(Rejection::getId)
@@ -103,6 +104,17 @@ class RoutingTest {
 
     assertThat(causeOf(stream, named(2))).isEqualTo(Cause.NOT_PRIMARY);
     assertThat(causeOf(rpc.write(), named(2))).isNull();
+  }
+
+  @Test
+  void aStreamThatNamesNoSenderIsToldToRetryAndGoesOnOnceTheCopyLeads() throws Exception {
+    start(QUEUE);
+    node.copy(2).leads = false;
+    var stream = rpc.write();
+    assertThat(causeOf(stream, batch(2))).isEqualTo(Cause.OVERLOADED);
+    node.copy(2).leads = true;
+
+    assertThat(causeOf(stream, batch(2))).isNull();
   }
 
   @Test

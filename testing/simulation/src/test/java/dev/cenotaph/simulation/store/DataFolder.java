@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.store;
 
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.repeats.KeyBounds;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.store.replication.Snapshot;
 import java.util.List;
@@ -28,7 +29,7 @@ public record DataFolder(
           Positions.NONE,
           List.of(),
           Positions.NONE,
-          new StoredWrites(new StoredWrites.Bounds(1 << 20, 1 << 10, 16)));
+          new StoredWrites(new StoredWrites.Bounds(1 << 20, 1 << 10, KeyBounds.newest(16))));
 
   DataFolder holding(List<Row> now, LogMarker newMarker, Positions newProgress) {
     return new DataFolder(now, newMarker, newProgress, residue, purged, stamps);
