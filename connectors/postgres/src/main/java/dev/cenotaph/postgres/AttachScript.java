@@ -56,6 +56,9 @@ final class AttachScript {
             SET LOCAL cenotaph.changing = on;
 
             """);
+    if (format > 0 && format < Attachment.FORMAT) {
+      script.append(Sql.resource("lock-tables.sql"));
+    }
     sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));
     if (format > 1) {
       // No agent may have seen the fault that this mends.
@@ -154,9 +157,9 @@ final class AttachScript {
     for (Link.Via link : table.viaLinks()) {
       if (was != null && LeftBehind.lostItsKeys(link, was)) {
         // These hold keys as texts, which may be no values of the new type.
+        link.forms().forEach(form -> script.append(FormerKeys.dropUnreadable(form)));
         script.append(
             """
-            DELETE FROM cenotaph.former WHERE kind IN (%1$s);
             DELETE FROM cenotaph.hint WHERE regexp_replace(kind, '^shared ', '') IN (%1$s);
             """
                 .formatted(Quote.list(link.forms(), form -> Quote.text(form.kind()))));

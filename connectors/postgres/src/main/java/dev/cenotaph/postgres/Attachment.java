@@ -74,7 +74,11 @@ public final class Attachment {
     }
   }
 
-  static boolean isAttached(Sql sql) throws SQLException {
+  static boolean isUpToDate(Sql sql) throws SQLException {
+    return isAttached(sql) && sql.number("SELECT format FROM cenotaph.state") >= FORMAT;
+  }
+
+  private static boolean isAttached(Sql sql) throws SQLException {
     return sql.holds("SELECT to_regclass('cenotaph.state') IS NOT NULL");
   }
 

@@ -137,7 +137,7 @@ final class Claims {
     }
     String former = alias();
     return "(%s OR (SELECT true FROM cenotaph.former_holder %s WHERE %s AND %s LIMIT 1) IS TRUE)"
-        .formatted(joinsLiveRow(link, row), former, link.files(former, row), isLive(former));
+        .formatted(joinsLiveRow(link, row), former, stands(link, former, row), isLive(former));
   }
 
   /** The same, for a subject who has it in a row of the target. */
@@ -205,7 +205,15 @@ final class Claims {
             joined,
             all(link.target(), joined),
             on(link, row, joined),
-            link.files(claim, row));
+            stands(link, claim, row));
+  }
+
+  /**
+   * That an entry of {@code cenotaph.former} is for the row's key, which nobody has taken since.
+   */
+  private static String stands(Link.Via link, String former, String row) {
+    return link.files(former, row)
+        + (link.listed() ? " AND NOT " + KeyHolders.taken(link, row, former) : "");
   }
 
   /** Whether rows with the same join key can have different claims. */

@@ -43,6 +43,7 @@ final class FenceScript {
         + view()
         + new TableFunctions(schema, table).sql()
         + new KeyHolders(schema, table).functions()
+        + FormerKeys.functions(table)
         + LooseRows.functions(table)
         + UndatedRows.functions(table)
         + """
@@ -64,7 +65,8 @@ final class FenceScript {
                 format(
                     policy()
                         + conflictPolicy()
-                        + new KeyHolders(schema, table).truncateTrigger(MEMBER)),
+                        + new KeyHolders(schema, table).truncateTrigger()
+                        + FormerKeys.removalTrigger(table)),
                 format(
                     Quote.join(
                         triggers.entrySet(),
@@ -264,6 +266,17 @@ final class FenceScript {
   private static String trigger(String name, String definition) {
     return "CREATE TRIGGER %1$s %2$s;\nALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s;"
         .formatted(name, definition, MEMBER);
+  }
+
+  /**
+   * A partition inherits no trigger for statements, so each member gets these with its policies.
+   */
+  static String statementTrigger(String name, String events, String function) {
+    return """
+        ;
+        CREATE OR REPLACE TRIGGER %1$s BEFORE %2$s ON %3$s EXECUTE FUNCTION %4$s();
+        ALTER TABLE ONLY %3$s ENABLE ALWAYS TRIGGER %1$s"""
+        .formatted(name, events, MEMBER, function);
   }
 
   /** A script as an argument of SQL's format(). A doubled {@link #MEMBER} becomes a literal. */

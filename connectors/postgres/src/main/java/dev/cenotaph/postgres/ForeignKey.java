@@ -44,6 +44,12 @@ record ForeignKey(
         : "%s AND %s.tableoid = ANY ('%s'::oid[])".formatted(joined, parentRow, parentParts);
   }
 
+  /** That the table with this name still has it. */
+  String stands(String table) {
+    return "EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(%s) AND conname = %s AND convalidated)"
+        .formatted(Quote.text(table), Quote.text(name));
+  }
+
   /** Whether it makes the same join as a link, from the link's own table to its target. */
   boolean backs(Link.Via link) {
     return child == link.table()

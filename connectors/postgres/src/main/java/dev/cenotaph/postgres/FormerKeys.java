@@ -11,9 +11,9 @@ import java.util.List;
  * must not reach the next row that is written, or outlast its subject's erasure.
  */
 final class FormerKeys {
-  /**
-   * An entry is first checked after ten minutes, by when any such transaction should have ended.
-   */
+  /** By then any such transaction should have ended, and an entry is first checked. */
+  private static final String LONGEST_WRITER = "interval '10 minutes'";
+
   private static final String TAKE_DUE =
       """
       UPDATE cenotaph.former SET check_at = now() + '1 day' WHERE ctid = ANY (ARRAY(
@@ -68,8 +68,9 @@ final class FormerKeys {
   }
 
   /**
-   * Statements for the judge of a joined row. An update that moves the only row under a key to
-   * another partition deletes it before it is inserted, so it leaves a note.
+   * Statements for the judge of a joined row. They leave the claim alone if the key's rows may only
+   * be out of sight: this transaction has deleted some, or is moving one to another partition, or
+   * another may have been writing one as the holder left.
    */
   static String beforeWrite(Schema schema, Link.Via link) {
     StringBuilder drops = new StringBuilder();
@@ -77,14 +78,24 @@ final class FormerKeys {
       for (Use use : alike) {
         if (use.link.equals(link)) {
           drops.append(
-              "DELETE FROM cenotaph.former f WHERE f.hash = %s AND CASE WHEN f.kind = %s THEN NOT %s END;\n"
+              """
+              IF EXISTS (SELECT FROM cenotaph.former f WHERE f.hash = %1$s
+                  AND CASE WHEN f.left_at < now() - %2$s THEN true ELSE NOT cenotaph_private.unseen_writes(ARRAY[%3$s]) END) THEN
+                DELETE FROM cenotaph.former f WHERE f.hash = %1$s AND CASE WHEN f.kind = %4$s THEN NOT %5$s END;
+              END IF;
+              """
                   .formatted(
-                      use.form.hash("NEW"), Quote.text(use.form.kind()), leadsToRows(alike)));
+                      use.form.hash("NEW"),
+                      LONGEST_WRITER,
+                      Quote.list(alike, each -> Integer.toString(each.link.table().id)),
+                      Quote.text(use.form.kind()),
+                      leadsToRows(alike)));
         }
       }
     }
     return """
-        IF TG_OP = 'UPDATE' OR current_setting(%1$s, true) IS DISTINCT FROM %2$s::text THEN
+        IF current_setting('cenotaph.removed', true) IS DISTINCT FROM 'on'
+            AND (TG_OP = 'UPDATE' OR current_setting(%1$s, true) IS DISTINCT FROM %2$s::text) THEN
           %3$s
         END IF;
         IF TG_OP = 'UPDATE' THEN
@@ -95,6 +106,42 @@ final class FormerKeys {
             Quote.text("cenotaph." + TableFunctions.questionName("updated", link)),
             link.form().hash("NEW"),
             drops);
+  }
+
+  static String functions(PersonalTable table) {
+    return table.viaLinks().isEmpty()
+        ? ""
+        : TableFunctions.function(
+            table.object("removing") + "() RETURNS trigger",
+            "",
+            "BEGIN\nPERFORM pg_catalog.set_config('cenotaph.removed', 'on', true);\nRETURN NULL;\nEND");
+  }
+
+  /** Notes for {@link #beforeWrite} that a transaction takes rows out of a joined table. */
+  static String removalTrigger(PersonalTable table) {
+    return table.viaLinks().isEmpty()
+        ? ""
+        : FenceScript.statementTrigger(
+            "zzz_cen_removing", "DELETE OR TRUNCATE", table.object("removing"));
+  }
+
+  /** A statement that drops the entries whose keys are no values of the columns' new types. */
+  static String dropUnreadable(KeyForm form) {
+    String body =
+        """
+        DECLARE
+          f cenotaph.former;
+        BEGIN
+          FOR f IN SELECT * FROM cenotaph.former WHERE kind = %s LOOP
+            BEGIN
+              PERFORM to_jsonb(k) FROM (SELECT %s) k;
+            EXCEPTION WHEN data_exception THEN
+              DELETE FROM cenotaph.former WHERE hash = f.hash;
+            END;
+          END LOOP;
+        END"""
+            .formatted(Quote.text(form.kind()), form.columns("f.key"));
+    return "DO " + Quote.body(body) + ";\n";
   }
 
   private static String leadsToRows(List<Use> alike) {

@@ -14,12 +14,16 @@ final class JoinKeys {
   /** About 8 MB. Above that, a foreign key and the patrol stand in for a scan. */
   private static final int MOST_PAGES_TO_SCAN = 1000;
 
-  /** A key is recorded for all its erased owners, so that no check depends on another's sweep. */
+  /**
+   * A key is recorded for all its erased owners, so that no check depends on another's sweep. A
+   * live former holder had lost it to them, and must not get it back when their rows go.
+   */
   private static final String RECORD =
       """
       , found AS MATERIALIZED (
         SELECT w.subject AS asked, c.subject, c.generation, %1$s AS hash, %2$s AS key
         FROM w, LATERAL (SELECT * FROM (%3$s) k WHERE %4$s AND %5$s OFFSET 0) k, LATERAL (%6$s) c),
+      passed_on AS (DELETE FROM cenotaph.former f USING found WHERE f.hash = found.hash AND %11$s),
       hinted AS (
         INSERT INTO cenotaph.hint SELECT DISTINCT subject, %7$s, hash, key FROM found f
         WHERE %8$b AND subject = asked AND NOT EXISTS (
@@ -94,7 +98,8 @@ final class JoinKeys {
                 Quote.text(form.kind()),
                 true,
                 "max(position) OVER (PARTITION BY hash)",
-                RENEW));
+                RENEW,
+                claims.isLive("f")));
       }
       if (schema.mayShare(link) && done.add(List.of(form.kind(), types, Shares.anonymizes(link)))) {
         targets.run(
@@ -111,7 +116,8 @@ final class JoinKeys {
                 Shares.anonymizes(link),
                 "coalesce(%s, position)"
                     .formatted(Retention.ofErasure("position", "found", link.table())),
-                "NOTHING"));
+                "NOTHING",
+                false));
       }
     }
     for (KeyForm form :

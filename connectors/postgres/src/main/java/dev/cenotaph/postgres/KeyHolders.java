@@ -47,15 +47,10 @@ final class KeyHolders {
     return triggers;
   }
 
-  /** A partition inherits no trigger for statements, so each member gets this with its policies. */
-  String truncateTrigger(String member) {
+  String truncateTrigger() {
     return links.isEmpty()
         ? ""
-        : """
-        ;
-        CREATE OR REPLACE TRIGGER zzz_cen_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION %2$s();
-        ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER zzz_cen_truncate"""
-            .formatted(member, table.object("emptied"));
+        : FenceScript.statementTrigger("zzz_cen_truncate", "TRUNCATE", table.object("emptied"));
   }
 
   /**
@@ -69,7 +64,8 @@ final class KeyHolders {
     if (links.isEmpty()) {
       return "";
     }
-    return Quote.join(links, "", link -> rowTests(link) + isHeld(link) + askInUse(link))
+    return Quote.join(
+            links, "", link -> rowTests(link) + isHeld(link) + isTaken(link) + askInUse(link))
         + TableFunctions.function(
             table.object("dropped") + "(" + NEW + " record) RETURNS void",
             TableFunctions.AS_OWNER,
@@ -175,30 +171,51 @@ final class KeyHolders {
   /** It runs before the write, so that the rows which a cascade reaches still have their owners. */
   private String leave(Link.Via link) {
     String same = WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList());
-    return noteFormer(
-        link,
-        "",
-        OLD,
-        "CASE WHEN TG_OP = 'DELETE' OR NOT %s THEN %s ELSE %s IS NULL END"
-            .formatted(
-                same,
-                schema.enforced(link) ? hasRows(link) : "true",
-                TableFunctions.bestClaim(table, NEW)));
+    return dropTaken(link, "", OLD)
+        + ";\n"
+        + noteFormer(
+            link,
+            "",
+            OLD,
+            "CASE WHEN TG_OP = 'DELETE' OR NOT %s THEN %s ELSE %s IS NULL END"
+                .formatted(
+                    same,
+                    schema.enforced(link) ? hasRows(link) : "true",
+                    TableFunctions.bestClaim(table, NEW)));
   }
 
-  /** For a part that is truncated, dropped or detached. A foreign key leaves no rows under it. */
+  /**
+   * For a part that is truncated, dropped or detached. A foreign key leaves no rows under it, but
+   * the team may have dropped that key since.
+   */
   private String leaveAll(Link.Via link) {
-    String statement = noteFormer(link, "ONLY " + FenceScript.MEMBER + " t,", "t", hasRows(link));
-    return schema.enforced(link)
-        ? "NULL"
-        : "EXECUTE format(%s, \" part\")".formatted(FenceScript.format(statement));
+    String part = "ONLY " + FenceScript.MEMBER + " t,";
+    return """
+        IF NOT %s THEN
+          EXECUTE format(%s, " part");
+          EXECUTE format(%s, " part");
+        END IF"""
+        .formatted(
+            Quote.any(schema.enforcing(link), key -> key.stands(link.table().name)),
+            FenceScript.format(dropTaken(link, part, "t")),
+            FenceScript.format(noteFormer(link, part, "t", hasRows(link))));
+  }
+
+  /** Those who left before this row's owner must not share the key with it afterwards. */
+  private static String dropTaken(Link.Via link, String from, String row) {
+    return """
+        DELETE FROM cenotaph.former f USING %s LATERAL (SELECT %s) k
+        WHERE %s AND CASE WHEN f.left_by <> pg_current_xact_id() THEN %s END"""
+        .formatted(from, link.keyOf(row), link.files("f", "k"), taken(link, "k", "f"));
   }
 
   private String noteFormer(Link.Via link, String from, String row, String leaves) {
     return """
-        INSERT INTO cenotaph.former SELECT DISTINCT %s, c.subject, c.generation, %s, %s
+        INSERT INTO cenotaph.former SELECT DISTINCT %s, c.subject, c.generation, %s, %s,
+            (SELECT coalesce(max(position), 0) FROM cenotaph.fence)
           FROM %s LATERAL (SELECT %s) k, LATERAL (%s) c
-          WHERE %s AND c.standing AND %s ON CONFLICT (hash, subject, generation) DO UPDATE SET n = excluded.n"""
+          WHERE %s AND c.standing AND %s ON CONFLICT (hash, subject, generation)
+          DO UPDATE SET n = excluded.n, position = excluded.position, left_by = excluded.left_by, left_at = excluded.left_at"""
         .formatted(
             link.form().hash("k"),
             Quote.text(link.form().kind()),
@@ -268,6 +285,38 @@ final class KeyHolders {
                 table.name,
                 Claims.on(link, "k", "t"),
                 claims.anyLive(table.links, "t")));
+  }
+
+  /** That a former holder's key is in the row of someone who was live when the former one left. */
+  static String taken(Link.Via link, String row, String former) {
+    return "cenotaph_rules.%s(%s, %s.position)"
+        .formatted(
+            TableFunctions.questionName("is_taken", link),
+            Quote.list(link.pairs(), pair -> pair.type().cast(pair.own().in(row))),
+            former);
+  }
+
+  /** A leaver cannot see a transaction that takes the key meanwhile, so readers have to look. */
+  private String isTaken(Link.Via link) {
+    return TableFunctions.function(
+        "cenotaph_rules.%s(%s, bigint) RETURNS boolean"
+            .formatted(
+                TableFunctions.questionName("is_taken", link),
+                Quote.list(link.pairs(), pair -> pair.type().name())),
+        "STABLE SET jit = off",
+        """
+        BEGIN
+          RETURN EXISTS (SELECT FROM (SELECT %s) k, %s t, LATERAL (%s) c WHERE %s AND c.standing AND (%s
+            OR EXISTS (SELECT FROM cenotaph.fence f
+              WHERE f.subject = c.subject AND f.generation = c.generation + 1 AND f.position > $%d)));
+        END"""
+            .formatted(
+                arguments(link),
+                table.rows(),
+                claims.all(table, "t"),
+                Claims.on(link, "k", "t"),
+                claims.isLive("c"),
+                link.pairs().size() + 1));
   }
 
   /** That some row of the link's table has the key {@code k}. */

@@ -81,7 +81,11 @@ final class LeftBehind {
     for (Link.Via link : table.viaLinks()) {
       boolean unjudged =
           was == null || was.oid() != table.oid || !was.has(link) || lostItsKeys(link, was);
-      boolean orphaned = foundBefore || (anyErased && unjudged) || hasLostPart(link.target());
+      boolean orphaned =
+          foundBefore
+              || (anyErased && unjudged)
+              || (was != null && lostItsKeys(link, was) && hasFormerHolders(link))
+              || hasLostPart(link.target());
       if (link.listed()
           && (nulled || (orphaned && !schema.enforced(link)))
           && hasOwnerless(link, nulled, before)) {
@@ -89,6 +93,13 @@ final class LeftBehind {
       }
     }
     return false;
+  }
+
+  private boolean hasFormerHolders(Link.Via link) throws SQLException {
+    Object kinds = link.forms().stream().map(KeyForm::kind).toArray(String[]::new);
+    return format > 2
+        && sql.holds(
+            "SELECT EXISTS (SELECT FROM cenotaph.former WHERE kind = ANY (?::text[]))", kinds);
   }
 
   private boolean hasLostPart(PersonalTable table) throws SQLException {

@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 
@@ -71,7 +70,7 @@ final class LooseRows {
   }
 
   static String functions(PersonalTable table) {
-    return table.rule.loose() ? KeyHolders.defineHasRows(Iterables.getLast(table.viaLinks())) : "";
+    return table.rule.loose() ? KeyHolders.defineHasRows(linkOf(table)) : "";
   }
 
   /** The judge's first step. A row that is joined again is its new owner's alone. */
@@ -87,7 +86,7 @@ final class LooseRows {
       return "";
     }
     Claims claims = new Claims();
-    KeyForm form = Iterables.getLast(table.viaLinks()).form();
+    KeyForm form = linkOf(table).form();
     // A subscriber keeps its publisher's key, by which later changes may name the row.
     return """
           IF TG_OP = 'UPDATE' AND %1$s AND NOT %2$s AND NOT cenotaph.sweeping() AND %3$s -> 'live' = 'true' THEN
@@ -110,6 +109,10 @@ final class LooseRows {
             form.texts("NEW"),
             claims.all(table, "OLD"),
             claims.isLive("c"));
+  }
+
+  private static Link.Via linkOf(PersonalTable table) {
+    return (Link.Via) table.links.get(table.links.size() - 1);
   }
 
   private static String joined(PersonalTable table, String row) {

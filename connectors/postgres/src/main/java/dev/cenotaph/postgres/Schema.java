@@ -184,7 +184,11 @@ final class Schema {
 
   /** Whether a foreign key sees to it that each row's joined row is there. */
   boolean enforced(Link.Via link) {
-    return foreignKeys.stream().anyMatch(key -> key.enforced() && key.backs(link));
+    return !enforcing(link).isEmpty();
+  }
+
+  List<ForeignKey> enforcing(Link.Via link) {
+    return foreignKeys.stream().filter(key -> key.enforced() && key.backs(link)).toList();
   }
 
   private void link(PersonalTable table, Set<PersonalTable> begun) {

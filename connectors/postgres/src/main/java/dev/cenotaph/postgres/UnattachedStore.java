@@ -20,12 +20,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A database that has lost its whole fence, as after a restore from before it was attached. Nothing
- * closes it to apps, so this reports a fault that withdraws its confirmations, and does no more.
+ * A database that has lost its whole fence, as after a restore from before it was attached or
+ * upgraded. Nothing need close it to apps, so this reports a fault that withdraws its
+ * confirmations, and does no more.
  */
 final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
   private static final String PROBLEM =
-      "is no longer attached, so apps can read and write erased rows; attach again";
+      "is no longer attached by this release, so apps may read and write erased rows; attach again";
 
   private final Sql connection;
   private final String address;
@@ -35,12 +36,12 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
     this.address = address;
   }
 
-  /** It is empty if the database is attached. */
+  /** It is empty if the database is attached in the present format. */
   static Optional<SharedStore> open(PostgresConfig config) throws IOException {
     Sql connection = Sql.connect(config, "control", Database.PATIENCE_S);
     boolean attached = true;
     try {
-      attached = connection.stepwise(Attachment::isAttached);
+      attached = connection.stepwise(Attachment::isUpToDate);
     } finally {
       if (attached) {
         connection.close();
@@ -57,7 +58,7 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
 
   @Override
   public void check() throws IOException {
-    if (connection.stepwise(Attachment::isAttached)) {
+    if (connection.stepwise(Attachment::isUpToDate)) {
       throw new IOException("The database has been attached again");
     }
   }

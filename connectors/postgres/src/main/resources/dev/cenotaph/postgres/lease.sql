@@ -77,7 +77,8 @@ CREATE OR REPLACE FUNCTION cenotaph.pad() RETURNS void LANGUAGE sql AS $$
   ON CONFLICT DO NOTHING;
   INSERT INTO cenotaph.key SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', 0
   FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
-  INSERT INTO cenotaph.former SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', '{}', 'infinity'
+  INSERT INTO cenotaph.former (hash, subject, generation, kind, key, check_at)
+  SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', '{}', 'infinity'
   FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
   ANALYZE (SKIP_LOCKED) cenotaph_private.fence, cenotaph.key, cenotaph.former
 $$;

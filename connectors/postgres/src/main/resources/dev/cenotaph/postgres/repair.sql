@@ -51,14 +51,17 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass) RETURNS boolean LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  -- Such a snapshot cannot see the trigger either, so it says nothing of the fence.
-  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) THEN
-    RAISE 'cenotaph: % was restored or created after this transaction began', relation
+  IF current_setting('cenotaph.changing', true) = 'on'
+      OR (SELECT cenotaph_private.has_judge(oid) FROM pg_class WHERE oid = relation) THEN
+    RETURN true;
+  END IF;
+  -- Fencing a table changes its row there. A snapshot from before that says nothing of the fence.
+  IF current_setting('transaction_isolation') <> 'read committed'
+      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND xmax = 0) THEN
+    RAISE 'cenotaph: % was fenced or restored after this transaction began', relation
       USING ERRCODE = 'serialization_failure';
   END IF;
-  RETURN CASE WHEN current_setting('cenotaph.changing', true) = 'on' THEN true
-    WHEN (SELECT cenotaph_private.has_judge(oid) FROM pg_class WHERE oid = relation) THEN true
-    ELSE cenotaph_private.refuse_unfenced(relation) END;
+  RETURN cenotaph_private.refuse_unfenced(relation);
 END $$;
 
 -- With no permissive policy, a query would find no rows instead of failing.

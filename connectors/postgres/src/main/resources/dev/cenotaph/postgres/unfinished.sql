@@ -4,3 +4,6 @@ SELECT count(*) || ' refusals have not reached the audit log' FROM cenotaph.refu
 UNION ALL
 SELECT count(*) || ' erasures still keep rows, which apps would see again'
 FROM cenotaph.reminder HAVING count(*) > 0
+UNION ALL
+SELECT count(DISTINCT subject) || ' subjects have left join keys, and any rows under those would lose their owner'
+FROM cenotaph.former WHERE kind <> 'padding' HAVING count(*) > 0

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subject who leaves a key keeps the rows under it, and gets nobody else's. */
@@ -96,6 +97,122 @@ class FormerHoldersTest extends AttachedBank {
     assertThat(store.list("pat", "", 9).getRowsCount()).isEqualTo(1);
     erase("kim");
     assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void aKeyIsNotTheirsBesideSomeoneWhoKeptOrTookItMeanwhile(boolean took, boolean kimLeaves)
+      throws Exception {
+    sql(app, "INSERT INTO people VALUES ('kim', '%s')".formatted(took ? "b@x" : "a@x"));
+    Connection kim = connect("app");
+    sql(kim, "BEGIN; UPDATE people SET email = 'a@x' WHERE id = 'kim'");
+    sql(app, PAT_LEAVES);
+    sql(kim, "COMMIT");
+    if (kimLeaves) {
+      sql(kim, "UPDATE people SET email = NULL WHERE id = 'kim'");
+    }
+    assertThat(store.list("pat", "", 9).getRowsCount()).isEqualTo(1);
+
+    fence("kim", 2);
+    assertThat(sql(app, LETTERS)).isEmpty();
+    sweep("kim", 1);
+    sweep("kim", 100);
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+    assertThat(server.sql("SELECT subject FROM cenotaph.former WHERE kind <> 'padding'")).isEmpty();
+  }
+
+  @Test
+  void butItIsIfTheOtherHolderHadBeenErasedBefore() throws Exception {
+    sql(app, "INSERT INTO people VALUES ('kim', 'a@x')");
+    fence("kim", 2);
+    sql(app, PAT_LEAVES);
+    sweep("kim", 100);
+
+    assertThat(sql(app, LETTERS)).containsExactly("of pat");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM letters; INSERT INTO letters VALUES ('a@x', 'again')",
+        "TRUNCATE rest; INSERT INTO letters VALUES ('a@x', 'again')",
+        "WITH gone AS (DELETE FROM letters RETURNING *) INSERT INTO letters TABLE gone"
+      })
+  void rowsThatOneTransactionReplacesStayTheirs(String statements) throws Exception {
+    sql(app, PAT_LEAVES);
+    sql(app, "BEGIN;" + statements + "; COMMIT");
+
+    erase("pat");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatWasBeingWrittenAsAnotherCame() throws Exception {
+    sql(app, "DELETE FROM letters");
+    Connection writer = connect("app");
+    sql(writer, "BEGIN; INSERT INTO letters VALUES ('a@x', 'late')");
+    sql(app, PAT_LEAVES);
+    sql(app, "INSERT INTO letters VALUES ('a@x', 'later')");
+    sql(writer, "COMMIT");
+
+    erase("pat");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @Test
+  void soDoRowsWhoseForeignKeyWasDroppedBeforeATruncate() throws Exception {
+    add(
+        "ALTER TABLE people ADD UNIQUE (email); ALTER TABLE letters ADD CONSTRAINT held FOREIGN KEY (email) REFERENCES people (email)",
+        "");
+    server.sql("ALTER TABLE letters DROP CONSTRAINT held; TRUNCATE people");
+
+    erase("pat");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChangeOfTypeKeepsTheirClaimOrIsAFault(boolean sameValues) throws Exception {
+    sql(
+        app,
+        "UPDATE letters SET email = '%1$s'; UPDATE people SET email = '%1$s'"
+            .formatted(sameValues ? "7" : "n7"));
+    sql(app, PAT_LEAVES);
+    unwatched(
+        """
+        SELECT cenotaph_private.unguard_all();
+        ALTER TABLE people ALTER email TYPE int USING ltrim(email, 'n')::int;
+        ALTER TABLE letters ALTER email TYPE int USING ltrim(email, 'n')::int""");
+    add("", "");
+
+    assertThat(store.verifier().survey().getFaultsList()).hasSize(sameValues ? 0 : 1);
+    erase("pat");
+    assertThat(server.sql(LETTERS)).hasSize(sameValues ? 0 : 1);
+  }
+
+  @Test
+  void detachSaysThatTheirClaimsWouldBeLost() throws Exception {
+    sql(app, PAT_LEAVES);
+
+    assertThat(new Attachment(config).objectionsToDetaching())
+        .anyMatch(objection -> objection.startsWith("1 subjects have left join keys"));
+  }
+
+  @Test
+  void aSnapshotFromBeforeATableWasFencedIsToldToRetry() throws Exception {
+    server.sql("CREATE TABLE cards (email text); GRANT ALL ON cards TO app");
+    Connection early = connect("app");
+    sql(early, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    add(
+        "",
+        """
+        {"name": "public.cards", "via": {"table": "public.people", "on": {"email": "email"}}}""");
+
+    assertFails("40001", early, "INSERT INTO cards VALUES ('a@x')");
   }
 
   @Test

@@ -3,11 +3,17 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.agent.SharedStore;
+import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Retained;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -32,14 +38,11 @@ class UpgradeTest extends AttachedBank {
       UNION ALL SELECT about FROM calls UNION ALL SELECT concat('bill of ', payer) FROM bills
       UNION ALL SELECT what FROM history UNION ALL SELECT id FROM users""";
 
-  @Test
-  void itOpensWholeAndWhatOldBugsLeftIsFound() throws Exception {
+  @BeforeEach
+  void loadTheOldDatabase() throws Exception {
     server.load("format-2-shop.sql.gz");
     server.sql(
         "UPDATE cenotaph.state SET node = 'test'; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
-    List<String> stored = server.sql(ROWS);
-    long repairedAtMs =
-        Long.parseLong(server.sql("SELECT repaired_at_ms FROM cenotaph.state").get(0));
     config =
         new PostgresConfig(
             config.url(),
@@ -48,6 +51,46 @@ class UpgradeTest extends AttachedBank {
             null,
             false);
     config = listing(TABLES);
+  }
+
+  @Test
+  void aBackupFromBeforeTheUpgradeIsAFaultThatWithdrawsConfirmations() throws Exception {
+    try (SharedStore old = UnattachedStore.open(config).orElseThrow()) {
+      assertThat(((Inspector) old.verifier()).survey().getFaults(0).getMayHoldErasedRows())
+          .isTrue();
+
+      new Attachment(config).attach();
+      assertThatIOException().isThrownBy(old::check).withMessageContaining("attached again");
+    }
+  }
+
+  /** The app's statement might need those tables to end, and the server might not see that. */
+  @Test
+  void itHoldsNoneOfItsOwnTablesWhileItWaitsForAnApps() throws Exception {
+    Connection client = connect("app");
+    sql(client, "BEGIN; LOCK calls IN ROW EXCLUSIVE MODE");
+    Connection upgrade = connect("postgres");
+    String script = new Attachment(config).plan().replace("'2s'", "'1min'");
+    FutureTask<List<String>> attach = new FutureTask<>(() -> sql(upgrade, script));
+    new Thread(attach).start();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !server.sql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+
+    List<String> held =
+        server.sql(
+            "SELECT relname FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE mode = 'AccessExclusiveLock' AND relnamespace = 'cenotaph'::regnamespace");
+    sql(client, "COMMIT");
+    attach.get();
+
+    assertThat(held).isEmpty();
+  }
+
+  @Test
+  void itOpensWholeAndWhatOldBugsLeftIsFound() throws Exception {
+    List<String> stored = server.sql(ROWS);
+    long repairedAtMs =
+        Long.parseLong(server.sql("SELECT repaired_at_ms FROM cenotaph.state").get(0));
     assertThatIOException().isThrownBy(this::open).withMessageContaining("older release");
 
     new Attachment(config).attach();
