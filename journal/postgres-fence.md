@@ -52,7 +52,8 @@ switched off with `SET CONSTRAINTS`, and does nothing for reads.
 Every writer already holds `RowExclusiveLock` on its table before it is judged. So the agent publishes the fence at once, and
 before sweeping waits for the transactions that then held that lock, as `CREATE INDEX CONCURRENTLY` does. It is the design's
 shared lock, with a wait in place of the exclusive side, and costs writers nothing. In return a long write transaction delays
-the completion of every erasure that begins during it, whoever it writes for.
+the completion of every erasure that begins during it, whoever it writes for. Writers have since come to
+[announce their subjects](bugs/known-20-long-transaction-delays-erasures.md), which ends that.
 
 ## A lease that cannot be restored
 

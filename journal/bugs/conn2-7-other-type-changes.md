@@ -14,17 +14,17 @@ From `int` to `text`, or from `text` to `uuid`, the planned script failed and ro
 
 ## Fix
 
-The manual has a second way for such changes: close the tables in the transaction that alters them, and then attach. The find's script follows the
-first way, and still fails.
+`attach --after SQL_FILE` takes the fence off, runs the change, and only then reads the types, all in one transaction. It replaces both recipes in the
+manual. The find's script pipes a plan that was printed before the change, so it still fails.
 
 ## Test
 
-`SchemaTest.aJoinColumnTakesAnyTypeWhileItsTablesAreClosed`. No code changed, so it passed before too.
+`MigrationTest`.
 
 ## Cost
 
-The tables are closed until the attach, which treats them as repaired.
+The tables count as repaired, so every erasure is verified again.
 
 ## What failed
 
-Nothing that was recorded.
+The first answer was a second recipe, which closed the tables until a separate attach.

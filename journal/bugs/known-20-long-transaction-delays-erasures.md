@@ -1,4 +1,4 @@
-# Open: one long PostgreSQL transaction delays every erasure
+# One long PostgreSQL transaction delayed every erasure (open for bulk writers)
 
 ## Found by
 
@@ -6,26 +6,30 @@ The project's own journal.
 
 ## How it showed
 
-A transaction that has written only Bo's row, and stays open, keeps Ann's sweep waiting. Her rows are hidden meanwhile, and the erasure names the
-process.
+A transaction that had written only Bo's row, and stayed open, kept Ann's sweep waiting.
 
 ## Cause
 
-A sweep waits for everyone who holds a write lock on a personal table, since the server does not show whose rows they have written.
+A sweep waited for everyone who held a write lock on a personal table, since the server does not show whose rows they have written.
 
 ## Fix
 
-None yet.
+A writer takes a shared advisory lock for each subject and join key of a row before the row is judged. If the wait for all writers passes a second,
+the sweep waits only for those whose locks name its subject or that subject's keys, once for each join. The erasure names the process, or the
+prepared transaction's id. A statement that began before the fence, and reaches the subject later, has that row judged by the newest fences.
+
+Still open: the server's lock table is small and fixed, so after 32 locks a writer takes one that stands for everyone.
 
 ## Test
 
-`OpenBugsTest.anOpenTransactionDelaysNobodyElsesErasure`, which is expected to fail.
+`LongWritersTest`. `OpenBugsTest.aTransactionOfManySubjectsDelaysNobodyElsesErasure` is expected to fail.
 
 ## Cost
 
-None.
+One function call for each written row, and a lock for each new subject or key. A snapshot that is older than the newest fence asks the second
+connection once for each new subject, and for each row once it is past the 32 locks. Any role can see in `pg_locks` 20 bits of a hash of the ids that are being written.
 
 ## What failed
 
-No fix was built. Writers could take an advisory lock for a bucket of subjects. But a statement that began before the fence may reach the subject
-later, and the agent's role cannot see whether another role's session is idle. A joined row whose parent is uncommitted has no subject to lock yet.
+An earlier attempt stopped at the design, because a joined row whose parent is uncommitted has no subject to lock. Locking the key instead solved that,
+and also covers a parent that changes hands.

@@ -11,21 +11,21 @@ cancelled one of the two.
 
 ## Cause
 
-The agent waited 2 s for a lock, which is longer than the server's default `deadlock_timeout`.
+The agent waited 2 s for a lock while it held others, which is longer than the server's default `deadlock_timeout`.
 
 ## Fix
 
-The connections that work all the time give up after 500 ms, and try again. Saving progress or fences, a claim and a repair still wait 2 s.
+A sweep, a count and an export first lock all of Cenotaph's tables and the personal ones without waiting. If one is taken they let go of all, and try
+again for 2 s. The short transactions that run all the time give up after 500 ms. A claim and a repair still wait 2 s.
 
 ## Test
 
-`RestoreTest.theAgentGivesWayToATruncateOfItsTablesBeforeTheDeadlockCheck`.
+`RestoreTest.workThatMeetsATruncateHoldsNoTableWhileItWaits` and `theAgentGivesWayToATruncateOfItsTablesBeforeTheDeadlockCheck`.
 
 ## Cost
 
-A lock on those tables for over 500 ms ends the agent's incarnation. A sweep or an export that is under way can still deadlock with such a statement,
-so the older test still truncates one table at a time.
+One more statement in each such transaction, and an exclusive lock on any personal table delays them all. A lock on Cenotaph's tables for over 500 ms ends the agent's incarnation.
 
 ## What failed
 
-Nothing that was recorded.
+A shorter wait would not do for long transactions: the other statement's deadlock check can fall inside it.

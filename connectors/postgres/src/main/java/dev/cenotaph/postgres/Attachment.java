@@ -32,6 +32,27 @@ public final class Attachment {
         });
   }
 
+  /**
+   * The same, after statements that change what the fence depends on, such as a column's type. They
+   * run with the fence off, while its locks keep everyone else out of the tables.
+   */
+  public void attachAfter(String migration) throws IOException {
+    inTransaction(
+        sql -> {
+          requireAttached(sql);
+          sql.script(
+              """
+              SET LOCAL client_min_messages = warning; SET LOCAL cenotaph.changing = on;
+              SELECT cenotaph_private.unguard_all()""");
+          sql.run("SELECT cenotaph_private.use_teams_path()");
+          // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
+          sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(migration) + "; END"));
+          sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
+          sql.script(script(sql));
+          return true;
+        });
+  }
+
   /** Leaves the tables as they were before, less the rows that have been swept. */
   public void detach() throws IOException {
     inTransaction(

@@ -54,12 +54,27 @@ final class Database implements Closeable {
     }
 
     <T> T transaction(Sql.Work<T> work) throws IOException {
+      return connection.transaction(sql -> checked(sql, work));
+    }
+
+    /** The same, for work that goes from table to table. See lock_together in lease.sql. */
+    <T> T acrossTables(Sql.Work<T> work) throws IOException {
+      return holding("", work);
+    }
+
+    /** The same, for work on these of Cenotaph's own tables. */
+    <T> T holding(String tables, Sql.Work<T> work) throws IOException {
       return connection.transaction(
           sql -> {
-            requireOwned(sql);
-            guard.check(() -> sql.stepwise(Database.this::serial));
-            return work.run(sql);
+            sql.run("SELECT cenotaph_private.lock_together(?)", tables);
+            return checked(sql, work);
           });
+    }
+
+    private <T> T checked(Sql sql, Sql.Work<T> work) throws SQLException, IOException {
+      requireOwned(sql);
+      guard.check(() -> sql.stepwise(Database.this::serial));
+      return work.run(sql);
     }
 
     /** Durably changes columns of {@code cenotaph.state}, and raises its serial number. */

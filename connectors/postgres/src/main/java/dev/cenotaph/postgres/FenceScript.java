@@ -221,14 +221,24 @@ final class FenceScript {
     }
     String judge = " EXECUTE FUNCTION " + table.object("judge") + "()";
     if (table.simple()) {
-      String eachRow = " ON " + MEMBER + " FOR EACH ROW WHEN (" + escapesThePolicy();
+      String eachRow = " ON " + MEMBER + " FOR EACH ROW WHEN (CASE WHEN ";
+      String orEscapes = " THEN true ELSE " + escapesThePolicy();
       triggers.put(
-          "zzz_cen_update", "BEFORE UPDATE" + eachRow + " OR " + changesClaim() + ")" + judge);
-      triggers.put("zzz_cenotaph", "BEFORE INSERT" + eachRow + ")" + judge);
+          "zzz_cen_update",
+          "BEFORE UPDATE%s%s%s OR %s END)%s"
+              .formatted(eachRow, announce("OLD", "NEW"), orEscapes, changesClaim(), judge));
+      triggers.put(
+          "zzz_cenotaph",
+          "BEFORE INSERT" + eachRow + announce("NEW") + orEscapes + " END)" + judge);
     } else {
       triggers.put(
           "zzz_cenotaph", "BEFORE INSERT OR UPDATE ON " + MEMBER + " FOR EACH ROW" + judge);
     }
+    // Its condition does all the work, and is never true.
+    triggers.put(
+        "zzz_cen_announce",
+        "AFTER DELETE ON %s FOR EACH ROW WHEN (NOT cenotaph.sweeping() AND %s IS NULL)%s"
+            .formatted(MEMBER, announce("OLD"), judge));
     triggers.put(
         "zzz_cen_carried",
         """
@@ -237,6 +247,10 @@ final class FenceScript {
             .formatted(MEMBER, table.object("carried")));
     triggers.putAll(new KeyHolders(schema, table).triggers(MEMBER));
     return triggers;
+  }
+
+  private String announce(String... rows) {
+    return Announcements.call(schema, table, rows);
   }
 
   /** A trigger's write may need its generation filled in, or be dropped, which no policy can do. */

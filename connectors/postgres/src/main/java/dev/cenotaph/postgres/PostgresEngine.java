@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,10 +34,11 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
           ELSE f.erased_at END""";
 
   /** One look-up for each subject: a hash index cannot serve "= ANY" without a bitmap scan. */
-  private static final String NEWEST_FENCE =
+  private static final String POSITIONS =
       """
-      SELECT coalesce(max((SELECT position FROM cenotaph.fence WHERE subject = wanted)), 0)
-      FROM unnest(?::text[]) wanted""";
+      SELECT w.n, coalesce((SELECT position FROM cenotaph.fence f WHERE f.subject = w.subject), 0) FROM w""";
+
+  private static final String REMINDERS = "cenotaph.reminder";
 
   private static final String REMIND =
       """
@@ -87,8 +89,15 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    Object subjects = Targets.of(targets).subjects();
-    drain.await(link.transaction(sql -> sql.number(NEWEST_FENCE, subjects)));
+    Map<Target, Long> positions = new HashMap<>();
+    link.transaction(
+        sql ->
+            Targets.of(targets)
+                .query(
+                    sql,
+                    POSITIONS,
+                    row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
+    drain.await(positions);
     return sweeps.sweep(targets, limit);
   }
 
@@ -96,7 +105,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   public void remind(Map<Long, Long> dueAtMsByPosition) throws IOException {
     Object positions = dueAtMsByPosition.keySet().toArray(Long[]::new);
     Object times = dueAtMsByPosition.values().toArray(Long[]::new);
-    link.transaction(sql -> sql.texts(REMIND, positions, times));
+    link.holding(REMINDERS, sql -> sql.texts(REMIND, positions, times));
   }
 
   @Override
@@ -108,7 +117,8 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
           firsts.add(first);
           lasts.add(last);
         });
-    link.transaction(
+    link.holding(
+        REMINDERS,
         sql -> {
           sql.followIndexes();
           return sql.texts(DROP_REMINDERS, firsts.toArray(Long[]::new), lasts.toArray(Long[]::new));
@@ -118,7 +128,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   @Override
   public Positions due(long throughMs, int limit) throws IOException {
     List<Long> due =
-        link.transaction(sql -> sql.list(DUE, row -> row.getLong(1), throughMs, limit));
+        link.holding(REMINDERS, sql -> sql.list(DUE, row -> row.getLong(1), throughMs, limit));
     return Positions.of(due.stream().mapToLong(Long::longValue).toArray());
   }
 

@@ -67,7 +67,7 @@ final class PostgresVerifier implements Inspector {
           }
           return rows;
         };
-    return questions.transaction(
+    return questions.acrossTables(
         sql -> {
           doctor.requireIntact(sql);
           return look(sql, targets, count);
@@ -77,7 +77,7 @@ final class PostgresVerifier implements Inspector {
   @Override
   public List<Finding> inspect(List<Target> list) throws IOException {
     Targets targets = Targets.of(list);
-    return checks.transaction(
+    return checks.acrossTables(
         sql -> {
           doctor.requireIntact(sql);
           List<Finding> findings =
@@ -111,7 +111,7 @@ final class PostgresVerifier implements Inspector {
   @Override
   public SubjectPreview preview(String subject) throws IOException {
     Targets targets = Targets.allOf(subject);
-    return questions.transaction(
+    return questions.acrossTables(
         sql -> look(sql, targets, (same, schema) -> Preview.of(sql, schema, targets)));
   }
 

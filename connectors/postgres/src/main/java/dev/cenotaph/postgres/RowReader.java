@@ -70,7 +70,7 @@ final class RowReader {
   RowPage list(String subject, String cursor, int limit) throws IOException {
     List<String> after = cursor.isEmpty() ? List.of() : parse(cursor);
     Page page = new Page(limit);
-    return link.transaction(
+    return link.acrossTables(
         sql -> {
           UndatedRows.requireNone(sql, subject);
           List<Table> tables = Table.all(sql, Schema.read(sql));
@@ -89,7 +89,7 @@ final class RowReader {
 
   Optional<Row> get(String subject, String key) throws IOException {
     List<String> parts = parse(key);
-    return link.transaction(
+    return link.acrossTables(
         sql -> {
           UndatedRows.requireNone(sql, subject);
           List<Table> tables = Table.all(sql, Schema.read(sql));

@@ -73,7 +73,7 @@ final class Sweeps {
    */
   long sweepPlaces(Targets targets) throws IOException {
     Map<Target, Long> changed = batch(targets, targets, Integer.MAX_VALUE, null);
-    link.transaction(
+    link.acrossTables(
         sql -> {
           JoinKeys.dropHints(sql, targets.subjects());
           return true;
@@ -87,10 +87,10 @@ final class Sweeps {
       throws IOException {
     boolean byPlace = cursors == null;
     if (lastRead == null || !unrecorded.list().isEmpty()) {
-      lastRead = link.transaction(sql -> recordKeys(sql, targets, unrecorded, cursors));
+      lastRead = link.acrossTables(sql -> recordKeys(sql, targets, unrecorded, cursors));
     }
     Schema schema = lastRead;
-    return link.transaction(
+    return link.acrossTables(
         sql -> {
           requireDated(sql, targets);
           Map<String, Long> before = insertedElsewhere(sql);

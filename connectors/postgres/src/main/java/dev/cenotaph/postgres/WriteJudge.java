@@ -33,6 +33,9 @@ final class WriteJudge {
           " context" pg_catalog.text;
           " claim" pg_catalog.jsonb;
         BEGIN
+        """
+        + announce()
+        + """
         %s%s%s%s  IF cenotaph.leased() AND cenotaph.sees_all() THEN
             IF %s THEN
               RETURN NEW;
@@ -43,19 +46,26 @@ final class WriteJudge {
           END IF;
         %s%s%s%s  RETURN NEW;
         END"""
-        .formatted(
-            passMoved(),
-            LooseRows.rejoin(table) + Quote.join(table.links, "", this::keepDeadClaim),
-            stamp() + LooseRows.cut(table),
-            dropOwnerlessCopy(),
-            Quote.all(table.links, this::plainlyLive),
-            UPDATE,
-            IS,
-            Quote.all(table.links, WriteJudge::unchanged),
-            keyAction(),
-            shared(),
-            Quote.join(table.links, "", this::judge),
-            noteMove());
+            .formatted(
+                passMoved(),
+                LooseRows.rejoin(table) + Quote.join(table.links, "", this::keepDeadClaim),
+                stamp() + LooseRows.cut(table),
+                dropOwnerlessCopy(),
+                Quote.all(table.links, this::plainlyLive),
+                UPDATE,
+                IS,
+                Quote.all(table.links, WriteJudge::unchanged),
+                keyAction(),
+                shared(),
+                Quote.join(table.links, "", this::judge),
+                noteMove());
+  }
+
+  /** A simple table's rows are announced by the trigger's condition, since most get no further. */
+  private String announce() {
+    return table.simple()
+        ? ""
+        : "  PERFORM " + Announcements.call(schema, table, "OLD", "NEW") + ";\n";
   }
 
   private String passMoved() {

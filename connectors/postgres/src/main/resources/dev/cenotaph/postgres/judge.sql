@@ -57,6 +57,41 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- The lock by which a writer shows the agent a subject or a join key. Zero stands for all of them.
+CREATE OR REPLACE FUNCTION cenotaph.announcement(name text) RETURNS integer IMMUTABLE
+RETURN (hashtextextended(name COLLATE "C", 0) & 1048575) + 1;
+
+-- Shows the agent whose rows this transaction writes, before they are judged. See Announcements.java.
+-- It returns true if the statement's snapshot cannot judge the row: a fence has come since, and its
+-- sweep may have missed this announcement. STABLE gives it that snapshot. Like unseen(), it names the
+-- schema of all that it uses.
+CREATE OR REPLACE FUNCTION cenotaph_private.announce(VARIADIC names text[]) RETURNS boolean STABLE
+LANGUAGE plpgsql AS $$
+DECLARE
+  noted pg_catalog.text := pg_catalog.current_setting('cenotaph.announced', true);
+  known pg_catalog.int8[] := pg_catalog.concat('{0', noted, '}')::pg_catalog.int8[];
+  news boolean := false;
+  name pg_catalog.text;
+  hash pg_catalog.int8;
+BEGIN
+  FOREACH name IN ARRAY names LOOP
+    hash := pg_catalog.hashtextextended(name COLLATE pg_catalog."C", 0);
+    CONTINUE WHEN hash IS NULL OR hash OPERATOR(pg_catalog.=) ANY (known);
+    news := true;
+    -- The server has room for about 64 locks for each connection.
+    IF pg_catalog.cardinality(known) OPERATOR(pg_catalog.>) 32 THEN
+      noted := pg_catalog.pg_advisory_xact_lock_shared('cenotaph.heartbeat'::pg_catalog.regclass::pg_catalog.int4, 0);
+      EXIT;
+    END IF;
+    known := pg_catalog.array_append(known, hash);
+    -- An assignment costs less than PERFORM, and the lock's function gives an empty text.
+    noted := pg_catalog.set_config('cenotaph.announced', pg_catalog.concat(noted, ',', hash,
+      pg_catalog.pg_advisory_xact_lock_shared('cenotaph.heartbeat'::pg_catalog.regclass::pg_catalog.int4,
+        cenotaph.announcement(name))), true);
+  END LOOP;
+  RETURN (news AND NOT cenotaph.sees_all()) IS TRUE;
+END $$;
+
 -- Whether PostgreSQL itself is reading the table to validate a foreign key, for its owner. It must
 -- see the hidden rows, or it would accept a key that they break.
 CREATE OR REPLACE FUNCTION cenotaph_private.validating(relation regclass) RETURNS boolean STABLE

@@ -49,6 +49,33 @@ BEGIN
   RETURN NOT EXISTS (SELECT FROM cenotaph.state WHERE owner > by_owner);
 END $$;
 
+-- Every table that a sweep, a count or an export can touch. It reads cenotaph.attached.
+CREATE OR REPLACE VIEW cenotaph_private.touched AS
+SELECT oid::regclass AS relation FROM pg_class WHERE relkind IN ('r', 'p') AND (
+  relnamespace IN ('cenotaph'::regnamespace, 'cenotaph_private'::regnamespace, 'cenotaph_link'::regnamespace)
+  OR oid IN (SELECT relation FROM cenotaph.attached));
+
+-- Locks these tables, or all of those, as a transaction's first step. It holds none while it waits,
+-- so it cannot deadlock with a statement that locks several, and have that one cancelled.
+CREATE OR REPLACE FUNCTION cenotaph_private.lock_together(tables text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + '2 s';
+BEGIN
+  LOOP
+    BEGIN
+      LOCK cenotaph.state, cenotaph_private.fence, cenotaph.attached IN ACCESS SHARE MODE NOWAIT;
+      EXECUTE format('LOCK %s IN ACCESS SHARE MODE NOWAIT',
+        coalesce(nullif(tables, ''), (SELECT string_agg(relation::text, ', ') FROM cenotaph_private.touched)));
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() > deadline THEN
+        RAISE;
+      END IF;
+    END;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+END $$;
+
 -- Ends the transactions of earlier agents, because one that is paused would never let go.
 CREATE OR REPLACE FUNCTION cenotaph.end_other_agents() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

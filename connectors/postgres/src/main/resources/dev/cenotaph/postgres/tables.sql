@@ -182,16 +182,21 @@ FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.
 WHERE (SELECT cenotaph_private.sweep_runs_triggers()) AND NOT EXISTS (
   SELECT FROM pg_trigger WHERE tgrelid = m.relation AND tgname = 'zzz_cen_sweep' AND tgenabled = 'A');
 
--- Starts a batch of a sweep for these subjects. The team's own triggers get the settings that they
--- expect, though a role named cenotaph has that schema first on its path.
+-- For the rest of the transaction. A role named cenotaph would have that schema first on its path.
+CREATE OR REPLACE FUNCTION cenotaph_private.use_teams_path() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('search_path', NULL, true);
+  PERFORM pg_catalog.set_config('search_path', coalesce(pg_catalog.string_agg(pg_catalog.quote_ident(name), ', '), ''), true)
+  FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) name WHERE name OPERATOR(pg_catalog.<>) 'cenotaph';
+END $$;
+
+-- Starts a batch of a sweep for these subjects. The team's own triggers get the settings that they expect.
 CREATE OR REPLACE FUNCTION cenotaph_private.begin_sweep(subjects text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM set_config('cenotaph.sweeping', 'on', true), set_config('row_security', 'on', true),
     set_config('cenotaph.swept', to_jsonb(subjects)::text, true),
     set_config('cenotaph.ruled', cenotaph_private.has_rules()::text, true);
-  PERFORM set_config('search_path', NULL, true);
-  PERFORM pg_catalog.set_config('search_path', coalesce(pg_catalog.string_agg(pg_catalog.quote_ident(name), ', '), ''), true)
-  FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) name WHERE name OPERATOR(pg_catalog.<>) 'cenotaph';
+  PERFORM cenotaph_private.use_teams_path();
 END $$;
 
 -- Asked at the end of a batch, whose locks keep triggers and rules from being added to its tables.

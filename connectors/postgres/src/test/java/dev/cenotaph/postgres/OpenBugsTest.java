@@ -43,8 +43,8 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
-  void anOpenTransactionDelaysNobodyElsesErasure() throws Exception {
-    sql(app, "BEGIN; INSERT INTO notes VALUES ('bo', 'x')");
+  void aTransactionOfManySubjectsDelaysNobodyElsesErasure() throws Exception {
+    sql(app, "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 100) n");
     fence("ann", 2);
     IOException delay = catchIOException(() -> sweep("ann", 100));
 

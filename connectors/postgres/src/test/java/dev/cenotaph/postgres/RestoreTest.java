@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each of these happens well within the lease of one minute, and nobody is told. */
 class RestoreTest extends AttachedBank {
@@ -166,5 +169,38 @@ class RestoreTest extends AttachedBank {
     server.restoreIntoDatabase();
 
     assertFails("40001", early, "INSERT INTO notes VALUES ('bo', 'x')");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sweep, cenotaph.key", "sweep, notes", "export, notes", "count, cenotaph.hint"})
+  void workThatMeetsATruncateHoldsNoTableWhileItWaits(String work, String first) throws Exception {
+    add(
+        "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",
+        """
+        {"name": "public.slips", "via": {"table": "public.payments", "on": {"payment": "id"}}}""");
+    fence("ann", 2);
+    Connection restorer = connect("postgres");
+    sql(restorer, "SET deadlock_timeout = '1ms'; BEGIN; TRUNCATE " + first);
+
+    FutureTask<Object> task =
+        new FutureTask<>(
+            () ->
+                switch (work) {
+                  case "sweep" -> sweep("ann", 100);
+                  case "count" -> count("ann");
+                  default -> store.list("bo", "", 100);
+                });
+    new Thread(task).start();
+    String waiting =
+        "SELECT 1 FROM pg_stat_activity WHERE application_name LIKE 'cenotaph %'"
+            + " AND wait_event IN ('relation', 'PgSleep')";
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> task.isDone() || !server.sql(waiting).isEmpty());
+
+    assertThatCode(() -> sql(restorer, "TRUNCATE cenotaph.attached")).doesNotThrowAnyException();
+    sql(restorer, "ROLLBACK");
+    await().atMost(Duration.ofMinutes(1)).until(task::isDone);
   }
 }

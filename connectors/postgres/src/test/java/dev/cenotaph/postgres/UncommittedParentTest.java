@@ -84,7 +84,7 @@ class UncommittedParentTest extends AttachedBank {
   @Test
   void writersThatBeginLaterDoNotHoldUpTheSweep() throws Exception {
     Connection later = connect("app");
-    sql(app, PERSON + "; COMMIT; " + ITEM);
+    sql(app, PERSON + "; COMMIT; " + BILL);
     fence("pat", 2);
     assertSweepWaits();
     sql(later, "BEGIN; INSERT INTO people VALUES ('kim', 2)");

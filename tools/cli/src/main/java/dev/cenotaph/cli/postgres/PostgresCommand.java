@@ -10,8 +10,10 @@ import dev.cenotaph.postgres.PostgresConfig;
 import dev.cenotaph.postgres.PostgresStore;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -77,10 +79,26 @@ public final class PostgresCommand {
   @Command(
       description =
           "Fence the tables, or repair or upgrade their fence. They need the agent from then on.",
-      footer = {"%nExamples:", "  cenotaph postgres attach bank.json"})
-  void attach(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+      footer = {
+        "%nExamples:",
+        "  cenotaph postgres attach bank.json",
+        "  cenotaph postgres attach bank.json --after change-key-type.sql"
+      })
+  void attach(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(
+              names = "--after",
+              paramLabel = "SQL_FILE",
+              description =
+                  "Run these statements first, in the same transaction, with the fence off.")
+          Optional<Path> migration)
+      throws IOException {
     PostgresConfig config = PostgresConfig.read(file);
-    new Attachment(config).attach();
+    if (migration.isPresent()) {
+      new Attachment(config).attachAfter(Files.readString(migration.get()));
+    } else {
+      new Attachment(config).attach();
+    }
     out().println("Attached. The tables are closed while no agent runs.");
     if (report(config).stream().anyMatch(Doctor.Finding::broken)) {
       throw new Failure(

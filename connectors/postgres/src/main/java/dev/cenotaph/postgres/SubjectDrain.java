@@ -1,0 +1,123 @@
+package dev.cenotaph.postgres;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.participant.Target;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Does the {@link Drain}'s work for single subjects, while a long transaction keeps it from being
+ * done for all. Each round waits only for the writers whose {@link Announcements} name the subject,
+ * or a key that the earlier rounds have shown to be the subject's. Engine loop only.
+ */
+final class SubjectDrain {
+  private static final Duration PATIENCE = Duration.ofMillis(250);
+
+  /** A subject that is forgotten starts again. */
+  private static final int MOST_REMEMBERED = 65_536;
+
+  private static final String ANNOUNCED =
+      "SELECT DISTINCT w.n, lock FROM w, LATERAL (%s) own (lock) WHERE lock = ANY (?::integer[])";
+
+  /** How many rounds a subject has begun, and who is left of the last one's writers. */
+  private static final class Wait {
+    private final Stopwatch age = Stopwatch.createStarted();
+    private int rounds;
+    private List<String> writers = List.of();
+  }
+
+  private final Database.Link link;
+  private final Drain.Snapshots snapshots;
+  private final NavigableMap<Long, Wait> byPosition = new TreeMap<>();
+
+  SubjectDrain(Database.Link link, Drain.Snapshots snapshots) {
+    this.link = link;
+    this.snapshots = snapshots;
+  }
+
+  /** Throws if a writer takes long. The next call goes on waiting for the same ones. */
+  void await(Schema schema, Map<Target, Long> positions) throws IOException {
+    int rounds = 1 + schema.tables.stream().mapToInt(PersonalTable::depth).max().orElse(0);
+    Map<Target, Wait> waits = new HashMap<>();
+    positions.forEach((target, position) -> waits.put(target, waitAt(position)));
+    while (true) {
+      Map<Target, Wait> ready =
+          Map.copyOf(
+              Maps.filterValues(waits, wait -> wait.writers.isEmpty() && wait.rounds < rounds));
+      if (!ready.isEmpty()) {
+        snapshots.outdate();
+        link.acrossTables(sql -> beginRound(sql, schema, ready));
+      } else if (waits.values().stream().allMatch(wait -> wait.writers.isEmpty())) {
+        return;
+      } else {
+        Uninterruptibles.sleepUninterruptibly(OpenWriters.POLL);
+        strikeEnded(link.acrossTables(sql -> Writer.list(sql, schema.tables)), waits);
+      }
+    }
+  }
+
+  /** Forgets the subjects whose fences need no more waiting. */
+  void drainedThrough(long position) {
+    byPosition.headMap(position, true).clear();
+  }
+
+  /** Subjects that have no fence share the position 0, so nothing is remembered of them. */
+  private Wait waitAt(long position) {
+    if (byPosition.size() > MOST_REMEMBERED) {
+      byPosition.pollFirstEntry();
+    }
+    return position == 0 ? new Wait() : byPosition.computeIfAbsent(position, at -> new Wait());
+  }
+
+  private static boolean beginRound(Sql sql, Schema schema, Map<Target, Wait> waits)
+      throws SQLException {
+    List<Writer> open = Writer.list(sql, schema.tables);
+    Object announced =
+        open.stream().flatMap(writer -> writer.announced().stream()).toArray(Integer[]::new);
+    List<Target> targets = List.copyOf(waits.keySet());
+    SetMultimap<Target, Integer> own = HashMultimap.create();
+    sql.followIndexes();
+    Targets.of(targets).stream(
+        sql,
+        ANNOUNCED.formatted(Announcements.ofSubject(schema)),
+        row -> {
+          own.put(targets.get(row.getInt(1)), row.getInt(2));
+          return true;
+        },
+        List.of(announced));
+    waits.forEach(
+        (target, wait) -> {
+          wait.rounds++;
+          wait.age.reset().start();
+          wait.writers =
+              open.stream()
+                  .filter(writer -> writer.mayWriteAnyOf(own.get(target)))
+                  .map(Writer::id)
+                  .toList();
+        });
+    return true;
+  }
+
+  private static void strikeEnded(List<Writer> writers, Map<Target, Wait> waits)
+      throws IOException {
+    Map<String, Writer> open = Maps.uniqueIndex(writers, Writer::id);
+    for (Wait wait : waits.values()) {
+      wait.writers = wait.writers.stream().filter(open::containsKey).toList();
+      Optional<Writer> left = wait.writers.stream().findFirst().map(open::get);
+      if (left.isPresent() && wait.age.elapsed().compareTo(PATIENCE) > 0) {
+        throw new IOException(left.get().delay());
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Erasures while a transaction that has written only bo's rows stays open. */
+class LongWritersTest extends AttachedBank {
+  @BeforeEach
+  void leaveATransactionOpen() throws Exception {
+    add(
+        """
+        CREATE TABLE people (name text, id int); CREATE TABLE bills (person int, id int);
+        CREATE TABLE items (bill int);
+        INSERT INTO people VALUES ('ann', 1), ('bo', 2); INSERT INTO bills VALUES (1, 10), (2, 20)""",
+        """
+        {"name": "public.people", "subject": "name"},
+        {"name": "public.bills", "via": {"table": "public.people", "on": {"person": "id"}}},
+        {"name": "public.items", "via": {"table": "public.bills", "on": {"bill": "id"}}}""");
+    sql(
+        connect("app"),
+        """
+        BEGIN; UPDATE accounts SET name = 'Bo' WHERE customer = 'bo'; DELETE FROM payments WHERE customer = 'bo';
+        INSERT INTO notes SELECT 'bo', 'x' FROM generate_series(1, 100);
+        INSERT INTO bills VALUES (2, 21); INSERT INTO items VALUES (20), (21)""");
+  }
+
+  @Test
+  void itDelaysOnlyItsOwnSubject() throws Exception {
+    fence("bo", 2);
+    assertWaits("bo", "process");
+
+    assertThat(erase("ann")).isEqualTo(64);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO notes VALUES ('ann', 'x')",
+        "INSERT INTO items VALUES (10)",
+        "DELETE FROM notes WHERE customer = 'ann'",
+        "UPDATE people SET name = 'cy' WHERE id = 1",
+        "UPDATE bills SET person = 2 WHERE id = 10",
+        "INSERT INTO people VALUES ('cy', 1)",
+        "INSERT INTO notes SELECT CASE n WHEN 99 THEN 'ann' ELSE 'u' || n END FROM generate_series(1, 99) n"
+      })
+  void aWriterOfTheSubjectsRowsOrKeysIsStillWaitedFor(String write) throws Exception {
+    String pid = sql(app, "SELECT pg_backend_pid()").get(0);
+    sql(app, "BEGIN; " + write);
+    fence("ann", 2);
+    assertWaits("ann", "process " + pid + " ");
+    sql(app, "COMMIT");
+
+    sweep("ann", 100);
+    assertThat(left("ann")).isZero();
+  }
+
+  @Test
+  void soIsEachJoinOfAChain() throws Exception {
+    Connection child = connect("app");
+    Connection older = connect("app");
+    sql(app, "BEGIN; INSERT INTO people VALUES ('pat', 3)");
+    fence("pat", 2);
+    assertWaits("pat", "process");
+    sql(child, "BEGIN; INSERT INTO bills VALUES (3, 30)");
+    sql(app, "COMMIT");
+    assertWaits("pat", "process");
+    sql(app, "BEGIN; INSERT INTO items VALUES (30)");
+    sql(older, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql(child, "COMMIT");
+    assertWaits("pat", "process");
+    sql(app, "COMMIT");
+
+    assertThat(sweep("pat", 100)).isEqualTo(3);
+    assertFails("CE001", older, "INSERT INTO items VALUES (30)");
+  }
+
+  @Test
+  void aPreparedOneIsNamed() throws Exception {
+    sql(app, "BEGIN; INSERT INTO notes VALUES ('cy', 'x'); PREPARE TRANSACTION 'payout'");
+    try {
+      fence("cy", 2);
+      assertWaits("cy", "a prepared transaction named 'payout'");
+      assertThat(erase("ann")).isEqualTo(64);
+    } finally {
+      sql(app, "COMMIT PREPARED 'payout'");
+    }
+    assertThat(sweep("cy", 100)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void aStatementThatReachesTheSubjectAfterItsSweepIsRefused(String level) throws Exception {
+    Connection gate = connect("app");
+    sql(gate, "SELECT pg_advisory_lock(7)");
+    sql(app, "BEGIN ISOLATION LEVEL " + level);
+    FutureTask<List<String>> write =
+        new FutureTask<>(
+            () ->
+                sql(app, "INSERT INTO notes VALUES ('cy', ''), ('ann', pg_advisory_xact_lock(7))"));
+    new Thread(write).start();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+    erase("ann");
+    sql(gate, "SELECT pg_advisory_unlock(7)");
+
+    assertThatThrownBy(write::get).hasMessageContaining("write refused: erased");
+    assertThat(refusals()).containsExactly("ann ERASED 2 1");
+  }
+
+  @Test
+  void aWriterOfManySubjectsTakesFewLocks() throws Exception {
+    sql(app, "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 20000) n");
+
+    assertThat(
+            sql(
+                app,
+                "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
+        .hasSizeLessThanOrEqualTo(33);
+  }
+
+  private void assertWaits(String subject, String writer) {
+    assertThatIOException()
+        .isThrownBy(() -> sweep(subject, 100))
+        .withMessageContaining("Waiting for " + writer);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes to the columns that the fence depends on. */
+class MigrationTest extends AttachedBank {
+  private static final String UUID = "00000000-0000-0000-0000-00000000000";
+
+  @ParameterizedTest
+  @CsvSource({"int, text, ''", "int, bigint, ''", "text, uuid, " + UUID})
+  void aJoinColumnTakesAnyTypeInOneStep(String from, String to, String prefix) throws Exception {
+    addPots(from, prefix);
+
+    new Attachment(config)
+        .attachAfter(
+            """
+            ALTER TABLE pots ALTER id TYPE %1$s USING id::%1$s;
+            ALTER TABLE moves ALTER pot TYPE %1$s USING pot::%1$s; -- done"""
+                .formatted(to));
+
+    assertThat(server.sql("SELECT pg_typeof(pot)::text FROM moves")).containsExactly(to);
+    assertFenced(prefix);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "SELECT 1 / 0", "ALTER TABLE moves DROP pot"})
+  void aMigrationThatCannotBeFencedChangesNothing(String last) throws Exception {
+    addPots("int", "");
+
+    assertThatException()
+        .isThrownBy(() -> new Attachment(config).attachAfter("DELETE FROM moves; " + last));
+
+    assertFenced("");
+  }
+
+  private void addPots(String type, String prefix) throws Exception {
+    add(
+        """
+        CREATE TABLE pots (id %1$s PRIMARY KEY, who text); CREATE TABLE moves (pot %1$s);
+        INSERT INTO pots VALUES ('%2$s1', 'cy'), ('%2$s2', 'di'); INSERT INTO moves SELECT id FROM pots"""
+            .formatted(type, prefix),
+        """
+        {"name": "public.pots", "subject": "who"},
+        {"name": "public.moves", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
+    erase("cy");
+  }
+
+  private void assertFenced(String prefix) throws Exception {
+    assertThat(sql(app, "TABLE moves")).containsExactly(prefix + 2);
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    assertFails("CE001", app, "INSERT INTO moves VALUES ('" + prefix + "1')");
+    assertThat(erase("di")).isEqualTo(2);
+  }
+}
