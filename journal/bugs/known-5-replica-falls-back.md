@@ -19,15 +19,24 @@ The replica takes a checkpoint as soon as its stream breaks, or has been silent 
 that in `reached.json`. After a crash with that note, it serves only once it has caught up, or has been told that it never can.
 
 A tester of the operator's tools then showed that a replica which crashed before its primary fell back too, however long it had been idle (ops2-3).
-It now also takes a checkpoint once no write has come for 2 s. One that crashes under a steady stream of writes still falls back. That loses writes only
-if the primary's only disk is lost before the replica has caught up again.
+It now also takes a checkpoint once no write has come for 2 s.
+
+That left a crash under steady writes. So a replica now syncs each batch of frames to `ReceivedLog` before it applies it, and keeps their large values
+until the next checkpoint. A start replays those frames through the gate before it calls its primary. A restore counts them among what the data holds.
+Erased subjects' records are left out, and a purge deletes the files. They lie inside the data folder, so they cannot outlive the data that they continue.
 
 ## Test
 
 `ReplicaTest.whatItHasReceivedIsDurableOnceItsPrimaryIsAway`, `whatItHasReceivedIsDurableOnceTheWritesPause` and `afterACrashItServesNothingOlderThanItHasServed`, with the mutants
-`replica-waits-for-its-checkpoint` and `replica-serves-the-past`.
+`replica-waits-for-its-checkpoint` and `replica-serves-the-past`. `afterACrashUnderWritesItOffersARepairAllThatItHadServed` has the mutant
+`replica-keeps-no-frames`. The simulation has no repair from a replica, and runs without these files.
 
 ## Cost
 
 A replica that crashed in mid-stream neither serves nor purges while its primary is down. It still sweeps and confirms erasures. There is one more
-small synced write after each checkpoint, and `reached.json` has format 2. Speed not measured.
+small synced write after each checkpoint, and `reached.json` has format 2. A replica writes each record once more, with one sync for each batch,
+and keeps up to two checkpoints' worth. Speed not measured.
+
+## What failed
+
+Two rounds of more frequent checkpoints each left an order of crashes that lost rows.

@@ -14,17 +14,17 @@ The check counted registered copies.
 
 ## Fix
 
-The route refuses a node that is a shard's last copy in sync.
+A write-off is refused for a node that is a shard's last copy in sync. The check is part of the logged command, so of two at one moment only one passes.
 
 ## Test
 
-`WriteOffRouteTest.duringARaiseTheOnlyCopyThatHoldsTheShardCannotBeWrittenOff`, with the mutant `write-off-takes-the-only-holder`.
+`WriteOffRouteTest.duringARaiseTheOnlyCopyThatHoldsTheShardCannotBeWrittenOff`, with the mutant `write-off-takes-the-only-holder`, and
+`ShardMapTest.twoWriteOffsAtOnceLeaveACopyInSync`.
 
 ## Cost
 
-The check is made just before the command and is no part of it, so two write-offs at one moment can both pass. A written-off disk is still wiped only
-once others hold its writes.
+None.
 
 ## What failed
 
-The first fix overwrote `WriteOffRouteTest` with a test of its helper, which lost the route's two tests. They are back unchanged, and pass.
+The first fix checked just before the command, so two write-offs at one moment could both pass. It also overwrote `WriteOffRouteTest` with a test of its helper, which lost the route's two tests. They are back unchanged, and pass.

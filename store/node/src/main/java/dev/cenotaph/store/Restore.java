@@ -2,11 +2,16 @@ package dev.cenotaph.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.participant.LiveSpool;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.NodeAction;
 import dev.cenotaph.store.data.Backup;
@@ -14,6 +19,8 @@ import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Peers;
+import dev.cenotaph.store.data.ReceivedLog;
+import dev.cenotaph.store.data.ReplacedRows;
 import dev.cenotaph.store.writable.RestoreCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Puts a backup in place of a stopped node's data. */
@@ -67,7 +75,7 @@ public final class Restore {
         if (newest != null) {
           var data = new DataFolder(layout.data());
           boolean keepsData = mustKeep(data, store, new RestoreCheck(config, shard, newest));
-          steps.add(new Step(data, backups, newest, keepsData));
+          steps.add(new Step(layout, data, backups, newest, keepsData));
         }
       }
       checkState(!steps.isEmpty(), "%s has no backup", config.name());
@@ -77,7 +85,7 @@ public final class Restore {
           step.copyIn(store);
         }
         for (Step step : steps) {
-          step.keepData(store, setAside);
+          step.keepData(config, setAside);
         }
       } catch (IllegalStateException e) {
         for (Step step : steps) {
@@ -113,7 +121,8 @@ public final class Restore {
     return false;
   }
 
-  private record Step(DataFolder data, Backups backups, Backup newest, boolean keepsData) {
+  private record Step(
+      Layout layout, DataFolder data, Backups backups, Backup newest, boolean keepsData) {
     void copyIn(StoreSpec store) throws IOException {
       data.copyIn(newest);
       String damage = data.damageInIncoming(store.kind());
@@ -124,18 +133,36 @@ public final class Restore {
           damage);
     }
 
-    void keepData(StoreSpec store, Consumer<Path> setAside) {
+    /** A replica takes no record while it has a note, so an earlier restore's goes furthest. */
+    void keepData(NodeConfig config, Consumer<Path> setAside) {
+      Optional<ReplacedRows> earlier = ReplacedRows.in(data);
+      earlier.ifPresent(data::noteInIncoming);
       if (!keepsData) {
         return;
       }
-      try (var engine = JournaledEngine.open(data.current(), Engines.of(store.kind()))) {
+      StoreKind kind = Peers.storeOf(config).kind();
+      try (var engine = JournaledEngine.open(data.current(), Engines.of(kind))) {
+        if (ReceivedLog.endOf(data).offset() > engine.marker().offset()) {
+          rollForward(config, engine);
+        }
         setAside.accept(backups.takeAside(engine, engine.marker()).folder());
+        data.noteInIncoming(earlier.orElse(ReplacedRows.endingAt(engine.marker())));
       } catch (IOException | UncheckedIOException e) {
         throw new IllegalStateException(
             ("Nothing was restored, because no primary shows that it has the rows in %s, and they cannot be set aside: %s."
                     + " Start the primary, or move that folder away, and restore again")
                 .formatted(data.current(), e.getMessage()),
             e);
+      }
+    }
+
+    private void rollForward(NodeConfig config, JournaledEngine engine) throws IOException {
+      try (var fences = new FenceLog(new FolderDisk(layout.fences()), config.cluster().id());
+          var received = new ReceivedLog(data, layout.receivedValues())) {
+        if (PositionSeal.without(engine.progress()).last() > fences.position()) {
+          throw new IOException("its copy of the fence log lacks erasures that it has swept");
+        }
+        received.rollForward(engine, Tombstones.of(fences));
       }
     }
   }

@@ -153,6 +153,47 @@ class RepairTest {
   }
 
   @Test
+  void aReplicaThatIsRestoredAndThenLeftOutOfARepairGetsItsRowsBack() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    far.store().backup().get();
+    near.close();
+    primary.put("ann", 10, 15);
+    far.awaitCaughtUpWith(primary);
+    far.close();
+    primary.loseDisk();
+    Restore.newest(far.config());
+    Restore.newest(far.config());
+    near.start(NO_TRIMMING);
+    primary.repair(WITHOUT_FAR);
+
+    far.start(NO_TRIMMING);
+    until(() -> far.store().status().appliedOffset() > 10);
+    assertThat(far.store().status().appliedOffset()).isEqualTo(15);
+    awaitDiverged(far);
+    primary.close();
+    delete(primary.layout().writes());
+    primary.repair(new RepairOptions("far-0", List.of()));
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
+  }
+
+  @Test
+  void aReplicaThatIsRestoredWhileItsPrimaryIsDownFollowsOnceThatHasItsRows() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    far.store().backup().get();
+    primary.put("ann", 10, 15);
+    far.awaitCaughtUpWith(primary);
+    far.close();
+    primary.close();
+    Restore.newest(far.config());
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 15, 20);
+
+    far.start(NO_TRIMMING);
+
+    assertAllHold("ann", keys(0, 20));
+  }
+
+  @Test
   void backupsOfRowsThatAPrimaryGaveUpStayUntilTheyExpire() throws Exception {
     startAll(StoreKind.KEY_VALUE);
     near.close();

@@ -10,7 +10,9 @@ import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
@@ -20,6 +22,8 @@ import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaTest {
   @TempDir Path dir;
@@ -172,6 +177,75 @@ class ReplicaTest {
     primary.put("ann", 10, 15);
 
     until(() -> data.marker().offset() == 15);
+  }
+
+  /** Leaves the replica's folders as a crash would, with six rows beyond its checkpoint. */
+  private void crashUnderWrites(StoreKind kind) throws Exception {
+    startBoth(kind);
+    replica.store().backup().get();
+    Runnable resume = replica.hangUpkeep();
+    try {
+      primary.put("ann", 10, 15);
+      primary.upload("bob", "large", "bob's");
+      replica.awaitCaughtUpWith(primary);
+      copy(replica.home(), dir.resolve("crashed"));
+    } finally {
+      resume.run();
+    }
+    replica.close();
+    copy(dir.resolve("crashed"), replica.home());
+    assertThat(new DataFolder(replica.layout().data()).marker().offset()).isEqualTo(10);
+  }
+
+  @ParameterizedTest(name = "restored meanwhile: {0}")
+  @ValueSource(booleans = {false, true})
+  void afterACrashUnderWritesItOffersARepairAllThatItHadServed(boolean restored) throws Exception {
+    crashUnderWrites(StoreKind.BLOB);
+    primary.loseDisk();
+    if (restored) {
+      Restore.newest(replica.config());
+    }
+    replica.start(NO_TRIMMING);
+
+    assertThat(primary.repair(RepairOptions.NONE).kept().offset()).isEqualTo(16);
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
+    assertThat(primary.keysOf("bob")).containsExactly("large");
+  }
+
+  @Test
+  void whatItRedoesAfterACrashPassesItsGate() throws Exception {
+    crashUnderWrites(StoreKind.BLOB);
+    primary.erased.add("bob");
+
+    replica.serve(NO_TRIMMING);
+
+    assertThat(replica.count("bob")).isZero();
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 15));
+  }
+
+  @Test
+  void itKeepsNoReceivedRecordOfASubjectThatItHasBeenPurgedOf() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    Path received = new DataFolder(replica.layout().data()).current().resolve("received");
+    Runnable resume = replica.hangUpkeep();
+    try {
+      primary.write("bob", "k", text("bob's secret"));
+      replica.awaitCaughtUpWith(primary);
+      assertThat(textIn(received)).contains("bob's secret");
+      primary.erased.add("bob");
+      replica.purge(Throttle.NONE);
+      assertThat(textIn(received)).doesNotContain("bob's secret");
+    } finally {
+      resume.run();
+    }
+  }
+
+  private static String textIn(Path folder) throws IOException {
+    var text = new StringBuilder();
+    for (Path file : MoreFiles.listFiles(folder)) {
+      text.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+    }
+    return text.toString();
   }
 
   @Test

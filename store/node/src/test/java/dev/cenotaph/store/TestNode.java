@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Value;
@@ -82,6 +83,7 @@ final class TestNode implements AutoCloseable {
   private Server server;
   private volatile LiveParticipant.Store openStore;
   private volatile ScriptedFencing fencing;
+  private volatile Loop upkeep;
 
   /** A primary named "main". */
   TestNode(Path dir, StoreKind kind) {
@@ -199,6 +201,19 @@ final class TestNode implements AutoCloseable {
     return () -> released.complete(null);
   }
 
+  /** Holds up checkpoints and backups until the result is run. */
+  Runnable hangUpkeep() {
+    var released = new CompletableFuture<Void>();
+    var held = new CompletableFuture<Void>();
+    upkeep.execute(
+        () -> {
+          held.complete(null);
+          released.join();
+        });
+    held.join();
+    return () -> released.complete(null);
+  }
+
   /** Writes a value that needs a side file, and is made of this text. */
   void upload(String subject, String key, String text) throws Exception {
     try (Upload upload = node.upload(subject, 1)) {
@@ -242,6 +257,7 @@ final class TestNode implements AutoCloseable {
             tuning,
             (copy, opened) -> {
               openStore = opened;
+              upkeep = copy.upkeep();
               onOpen.run();
               record.node = copy.identity().node();
               fencing = new ScriptedFencing(erased, record);

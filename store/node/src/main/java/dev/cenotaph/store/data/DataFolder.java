@@ -91,6 +91,11 @@ public record DataFolder(Path root) {
     DurableFiles.sync(root);
   }
 
+  /** Leaves a note in what is ready for {@link #swapIn}. */
+  public void noteInIncoming(ReplacedRows replaced) {
+    replaced.writeTo(incoming());
+  }
+
   public void swapIn() throws IOException {
     Folders.sync(incoming());
     Folders.retire(current());

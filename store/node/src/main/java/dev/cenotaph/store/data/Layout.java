@@ -6,6 +6,7 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.log.LogFolder;
+import dev.cenotaph.store.log.ValueFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +84,12 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
         new FolderDisk(folder.resolveSibling("")),
         folder.getFileName().toString(),
         new ValueFolder(folder.resolve(LogFolder.VALUES)));
+  }
+
+  /** The large values that a replica has received since its last checkpoint. */
+  public ValueFiles receivedValues() {
+    Path received = log.resolve("received");
+    return new ValueFiles(new FolderDisk(received), new ValueFolder(received));
   }
 
   /** Uploads on their way into the log, which must be on the same file system. */

@@ -101,7 +101,7 @@ public final class ValueFiles {
   }
 
   /** Deletes the files of a stretch of the log, except those that its records still name. */
-  void purge(long after, long last, Set<Long> needed) {
+  public void purge(long after, long last, Set<Long> needed) {
     Map<Long, Long> unneeded =
         Maps.filterKeys(sizes.subMap(after, false, last, true), at -> !needed.contains(at));
     if (!unneeded.isEmpty()) {
@@ -117,11 +117,12 @@ public final class ValueFiles {
 
   /** The highest offset that has a file, or 0. */
   public long newest() {
-    return Objects.requireNonNullElse(sizes.floorKey(Long.MAX_VALUE), 0L);
+    return newestThrough(Long.MAX_VALUE);
   }
 
-  public boolean holdsAnyThrough(long offset) {
-    return sizes.floorKey(offset) != null;
+  /** The same, among the offsets up to this one. */
+  public long newestThrough(long offset) {
+    return Objects.requireNonNullElse(sizes.floorKey(offset), 0L);
   }
 
   /** Makes the deletions so far durable. */

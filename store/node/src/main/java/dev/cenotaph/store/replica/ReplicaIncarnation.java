@@ -1,22 +1,21 @@
 package dev.cenotaph.store.replica;
 
-import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.StoreIncarnation;
-import dev.cenotaph.store.data.ValueFolder;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.replication.Follower;
 import dev.cenotaph.store.replication.ServedMark;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 
 /** A replica's open data together with its follower, on a real thread, files and connection. */
 final class ReplicaIncarnation implements Closeable {
   private final ThreadLoop loop = new ThreadLoop("follower");
-  private final ValueFiles files;
+  private final ReceivedLog received;
+  private final Redo redo;
   private final ServedMark served;
   private final StoreIncarnation store;
   private final GrpcPrimaryLink link;
@@ -24,13 +23,24 @@ final class ReplicaIncarnation implements Closeable {
 
   ReplicaIncarnation(CopyContext context, ServedMark served) throws IOException {
     this.served = served;
-    Path received = context.layout().log().resolve("received");
-    files = new ValueFiles(new FolderDisk(received), new ValueFolder(received));
-    store = new StoreIncarnation(context, new ReceivedFiles(files, context.data()));
+    ValueFiles files = context.layout().receivedValues();
+    received = new ReceivedLog(context.data(), files);
+    store =
+        new StoreIncarnation(
+            context, new ReceivedFiles(received, files, context.data(), this::store));
     link = new GrpcPrimaryLink(context, store, loop);
-    follower = new Follower(loop, link, store, files, served, context.data()::keep);
+    follower =
+        new Follower(
+            loop,
+            new RestoredLink(context, link),
+            store,
+            files,
+            served,
+            frames -> received.append(frames, store.fencing()::heldTombstones),
+            context.data()::keep);
     link.onTurn(follower::primaryChanged);
-    follower.start();
+    redo = new Redo(loop, store, received, files, follower::start);
+    redo.start();
   }
 
   StoreIncarnation store() {
@@ -45,9 +55,9 @@ final class ReplicaIncarnation implements Closeable {
     return follower;
   }
 
-  /** Removes the side files that the engine has taken in. */
+  /** Removes the received files that are no longer needed. */
   void tidy() {
-    files.deleteThrough(store.applier().offset());
+    received.trim(store.checkpointOffset(), store.applier().offset());
   }
 
   @Override
@@ -55,7 +65,10 @@ final class ReplicaIncarnation implements Closeable {
     follower.stop();
     link.close();
     loop.close();
+    redo.close();
+    received.close();
     store.close();
+    Io.checked(this::tidy);
     Io.checked(() -> served.closed(store));
   }
 }

@@ -38,6 +38,7 @@ public final class Follower {
   private final Replayer replayer;
   private final ValueFiles files;
   private final ServedMark served;
+  private final Replayer.Journal journal;
   private final Consumer<Lineage> keepLineage;
   private final Lag lag;
   private volatile boolean stopped;
@@ -63,8 +64,10 @@ public final class Follower {
       OpenData data,
       ValueFiles files,
       ServedMark served,
+      Replayer.Journal journal,
       Consumer<Lineage> keepLineage) {
     this.served = served;
+    this.journal = journal;
     this.loop = loop;
     this.link = link;
     this.data = data;
@@ -299,7 +302,7 @@ public final class Follower {
       if (piece.getFramesCount() > 0) {
         receivedNanos = heardNanos;
         served.receiving(piece.getFrames(piece.getFramesCount() - 1).getLast());
-        replayer.replay(piece.getFramesList().stream().map(Frame::from).toList(), files);
+        replayer.replay(piece.getFramesList().stream().map(Frame::from).toList(), files, journal);
       }
       trouble = null;
       // A heartbeat clears no obstacle while records wait, since the next of them may fail again.

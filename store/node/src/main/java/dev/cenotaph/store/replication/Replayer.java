@@ -27,6 +27,11 @@ public final class Replayer {
   /** How many records the gate has let through on replay, and how many it has refused. */
   public record Counts(AtomicLong replayed, AtomicLong refused) {}
 
+  /** Makes frames durable that have proved sound, and are in no log of this node's. */
+  public interface Journal {
+    void append(List<Frame> frames) throws IOException;
+  }
+
   private record Batch(long bytes, CompletableFuture<Void> applied) {}
 
   private final Gate gate;
@@ -74,6 +79,11 @@ public final class Replayer {
 
   /** Submits the frames that come next, or none of them if one cannot be decoded. */
   public void replay(List<Frame> frames, ValueFiles files) throws IOException {
+    replay(frames, files, sound -> {});
+  }
+
+  /** The same, once a journal has taken them. */
+  public void replay(List<Frame> frames, ValueFiles files, Journal journal) throws IOException {
     if (frames.get(0).after() != offset) {
       throw new IOException(
           "Expected the records after " + offset + ", not " + frames.get(0).after());
@@ -82,6 +92,7 @@ public final class Replayer {
     for (Frame frame : frames) {
       RecordCodec.decode(frame, files, changes);
     }
+    journal.append(frames);
     List<Claim> claims = new ArrayList<>(changes.size());
     long bytes = 0;
     for (Change change : changes) {

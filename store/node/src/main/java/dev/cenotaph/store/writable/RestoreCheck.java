@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
@@ -73,7 +74,7 @@ public record RestoreCheck(NodeConfig config, int shard, Backup backup) {
   /** Null if the data's checkpoint cannot be read, and no engine can then open it. */
   private @Nullable LogMarker held() {
     try {
-      return data().marker();
+      return ReceivedLog.endOf(data());
     } catch (IOException | UncheckedIOException e) {
       return null;
     }

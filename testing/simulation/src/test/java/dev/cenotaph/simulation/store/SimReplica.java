@@ -54,8 +54,8 @@ final class SimReplica implements SimRole, PrimaryLink {
   public void start(SimData open, Participant participant) {
     data = open;
     SimLoop loop = process.inbox().process().loop("follower");
-    // Only a repair reads the lineage, and none is simulated.
-    follower = new Follower(loop, this, open, files, served, lineage -> {});
+    // Only a repair needs the received frames and the lineage, and none is simulated.
+    follower = new Follower(loop, this, open, files, served, frames -> {}, lineage -> {});
     follower.start();
   }
 
