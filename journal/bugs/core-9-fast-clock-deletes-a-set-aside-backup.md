@@ -1,4 +1,4 @@
-# A fast clock deletes a backup that was set aside (partly open)
+# A fast clock deletes a backup that was set aside
 
 ## Found by
 
@@ -14,16 +14,19 @@ Expiry trusted the time of day.
 
 ## Fix
 
-While a node runs, such a backup goes only once the monotonic clock agrees.
-
-**Open:** a node that starts on a fast clock still deletes it. By itself it cannot tell that from a long stop, after which the backup must go. The
-authority's time would tell them apart, but no reply to a node carries it yet.
+The authority's answer to a start carries its time of day, which the node carries on by its monotonic clock. Such a backup goes only once both that and
+the node's own clock have passed its expiry. Its retention is counted from the later of the two.
 
 ## Test
 
-`RepairTest.backupsOfRowsThatAPrimaryGaveUpStayUntilTheyExpire` has the leap. `BackupsTest.aSetAsideBackupOutlivesAStartOnAFastClock` is expected to
-fail.
+`BackupsTest.aSetAsideBackupOutlivesAStartOnAFastClock`, which was expected to fail. `RepairTest.backupsOfRowsThatAPrimaryGaveUpStayUntilTheyExpire` has
+the leap.
 
 ## Cost
 
-A node that starts on a slow clock keeps such a backup too long, until it restarts.
+A node keeps such a backup until it has heard from the authority, and too long if either clock was slow at its start. If both are far ahead, nothing
+can tell that from a long stop.
+
+## What failed
+
+The first fix trusted the node's own clock at its start.

@@ -14,8 +14,8 @@ The old log went first, and the new one came last.
 
 ## Fix
 
-`SeedSwap` builds the new log beside the old one. Once it is whole, any start finishes the swap. The simulation's excuse is gone. It models the swap
-as one step, so only the test below crashes inside it.
+`SeedSwap` builds the new log beside the old one. Once it is whole, any start finishes the swap. The simulation's excuse is gone. It runs the same order of
+steps, and crashes before any of them.
 
 ## Test
 

@@ -14,17 +14,20 @@ Nothing waited for the primary's end.
 
 ## Fix
 
-A follower or replica asks its primary how far that has got, and waits up to 20 s for it. If the primary does not answer, it backs up what it has.
+A follower or replica asks its primary how far that has got, and waits up to 20 s for it. Only a copy that proves to lead answers, and a primary proves
+the same to itself. With no such answer for 5 s, the copy backs up what it has, since that may be the last of the shard. The call then fails with 503, and
+names that backup and its offset. So a backup that succeeds holds every confirmed write.
 
 ## Test
 
-`StoppedShardTest.aFollowersBackupHoldsEveryWriteThatWasConfirmedBefore` and `ReplicaTest.itsBackupHoldsEveryWriteThatWasConfirmedBefore`.
+`StoppedShardTest.aFollowersBackupHoldsEveryWriteThatWasConfirmedBefore`, `ReplicaTest.itsBackupHoldsEveryWriteThatWasConfirmedBefore`, and
+`itsBackupSucceedsOnlyWithEveryConfirmedWriteThoughItsPrimaryIsSilent` with the mutant `backup-trusts-a-silent-primary`.
 
 ## Cost
 
-A copy that is further behind refuses the backup.
+A copy that is further behind refuses the backup. A scheduled backup of a replica fails while its primary is down.
 
-## Still open
+## What failed
 
-With its primary silent, a copy backs up what it has. `ReplicaTest.itsBackupLacksNoConfirmedWriteThoughItsPrimaryIsSilent` is expected to fail. The writes
-are on no machine that it can reach, and refusing would forbid a backup just when one is most wanted.
+The first fix reported success when the primary was silent. Its marked test asked for a backup with writes that were on no running machine, which no
+fix could pass. The new test asks for the failure, and then for the whole backup once the primary is back.

@@ -49,6 +49,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private static final long NO_INCARNATION = -1;
 
   final Wiring parts;
+  final CompletableFuture<Long> authorityTime = new CompletableFuture<>();
   private final Identity identity;
   private final Settings settings;
   private final Environment env;
@@ -158,6 +159,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         reply -> {
           switch (reply.getStanding()) {
             case CURRENT -> {
+              authorityTime.complete(reply.getNowMs());
               Positions own =
                   reply.getForeignProgress()
                       ? Positions.NONE

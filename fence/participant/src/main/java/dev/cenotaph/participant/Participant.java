@@ -204,6 +204,11 @@ public final class Participant implements FenceSource {
     return life.misconfiguration();
   }
 
+  /** Completes with the authority's time of day, in milliseconds, as that answers the start. */
+  public CompletableFuture<Long> authorityTime() {
+    return life.authorityTime.copy();
+  }
+
   public LogMarks logMarks() {
     return parts.logMarks;
   }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
@@ -107,9 +106,17 @@ class BackupsTest {
     }
     InstantSource fast = InstantSource.offset(InstantSource.system(), Duration.ofDays(1000));
 
-    new Backups(node.config().cluster().store("main"), node.layout(), fast).prune();
+    var backups = new Backups(node.config().cluster().store("main"), node.layout(), fast);
 
-    KnownBug.expectedToFail("core-9", () -> assertThat(aside).exists());
+    backups.prune();
+    assertThat(aside).exists();
+    backups.heardTime(System.currentTimeMillis());
+    backups.prune();
+    assertThat(aside).exists();
+
+    backups.heardTime(fast.millis());
+    backups.prune();
+    assertThat(aside).doesNotExist();
   }
 
   @ParameterizedTest(name = "after the switch: {0}")

@@ -218,6 +218,7 @@ class RepairTest {
     primary.close();
     var now = new AtomicReference<>(Instant.now());
     var leaping = new Backups(primary.config().cluster().store("main"), primary.layout(), now::get);
+    leaping.heardTime(System.currentTimeMillis());
     now.set(Instant.now().plus(Duration.ofDays(1000)));
     leaping.prune();
     assertThat(leaping.all()).map(Backup::folder).contains(further, aside);
@@ -228,6 +229,7 @@ class RepairTest {
       backdate(backup.folder(), "set-aside", "at_ms");
     }
     Backups expired = primary.backups();
+    expired.heardTime(System.currentTimeMillis());
     expired.prune();
     assertThat(expired.all()).map(Backup::folder).containsExactly(stopped.newest().get().folder());
   }

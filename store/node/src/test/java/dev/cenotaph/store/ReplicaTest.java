@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -144,16 +143,19 @@ class ReplicaTest {
   }
 
   @Test
-  void itsBackupLacksNoConfirmedWriteThoughItsPrimaryIsSilent() throws Exception {
+  void itsBackupSucceedsOnlyWithEveryConfirmedWriteThoughItsPrimaryIsSilent() throws Exception {
     startBoth(StoreKind.KEY_VALUE);
     replica.close();
     primary.put("ann", 10, 15);
     primary.close();
     replica.serve(NO_TRIMMING);
 
-    long offset = replica.store().backup().get().offset();
+    assertThatThrownBy(() -> replica.store().backup().get())
+        .hasMessageContainingAll("No primary confirms", "up to offset 10");
+    assertThat(replica.custody().backups().backups()).hasSize(1);
 
-    KnownBug.expectedToFail("ops-6", () -> assertThat(offset).isEqualTo(15));
+    primary.serve(NO_TRIMMING);
+    assertThat(replica.store().backup().get().offset()).isEqualTo(15);
   }
 
   @Test

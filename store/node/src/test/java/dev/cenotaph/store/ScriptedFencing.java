@@ -136,6 +136,11 @@ final class ScriptedFencing implements Fencing, Gate {
   }
 
   @Override
+  public CompletableFuture<Long> authorityTime() {
+    return recordedLog().thenApply(answered -> System.currentTimeMillis());
+  }
+
+  @Override
   public boolean cutOff() {
     return false;
   }

@@ -78,6 +78,11 @@ public final class UngatedStoreMain {
     }
 
     @Override
+    public CompletableFuture<Long> authorityTime() {
+      return real.authorityTime();
+    }
+
+    @Override
     public boolean cutOff() {
       return real.cutOff();
     }

@@ -70,6 +70,21 @@ class TakeoverTest extends ShardScript {
   }
 
   @RepeatedTest(ShardScript.SEEDS)
+  void aSoundPrimaryKeepsItsShardThoughItsLastFollowerKeepsStalling() {
+    c.crash(FOR_GOOD);
+    world.pass(Duration.ofSeconds(6));
+    long epoch = shard.state().getEpoch();
+    for (int stalls = 0; stalls < 20; stalls++) {
+      Dam fromB = dam(b, a);
+      world.pass(Duration.ofMillis(800));
+      fromB.burst();
+      world.pass(Duration.ofSeconds(1));
+    }
+    assertThat(shard.state().getEpoch()).isEqualTo(epoch);
+    assertThat(serves(a)).isTrue();
+  }
+
+  @RepeatedTest(ShardScript.SEEDS)
   void aJoinerConfirmsNothingUntilTheAuthorityHasAcceptedIt() {
     Dam toC = dam(a, c);
     await(() -> set().equals(List.of(a, b)));

@@ -48,7 +48,11 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   public void start(StartRequest request, StreamObserver<StartReply> reply) {
     requireSelf(Callers.require(Role.NODE), request.getNode());
     requireShards(request.getShards());
-    Replies.send(node.participants().start(request), reply);
+    Replies.send(
+        node.participants()
+            .start(request)
+            .thenApply(started -> started.toBuilder().setNowMs(System.currentTimeMillis()).build()),
+        reply);
   }
 
   @Override

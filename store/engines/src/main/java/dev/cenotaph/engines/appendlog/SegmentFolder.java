@@ -6,13 +6,14 @@ import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.ScratchCopy;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -242,11 +243,12 @@ final class SegmentFolder implements Closeable {
   }
 
   /** A later sync would succeed without the lost pages, and a manifest would then cover them. */
-  private static void orHalt(Io.Action sync) {
+  private void orHalt(Io.Action sync) {
     try {
       sync.run();
     } catch (IOException e) {
-      Fatal.halt("Cannot sync the append log", e);
+      throw new UncheckedIOException(
+          ScratchCopy.spoilOrHalt(folder, "Cannot sync the append log", e));
     }
   }
 

@@ -8,8 +8,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
@@ -18,6 +18,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -167,7 +168,9 @@ final class Packs {
           DurableFiles.sync(folder);
           sealedSizes.put(pack, Files.size(file(pack)));
         } catch (IOException e) {
-          Fatal.halt("Cannot sync a pack of blobs", e);
+          out = null;
+          throw new UncheckedIOException(
+              ScratchCopy.spoilOrHalt(folder, "Cannot sync a pack of blobs", e));
         }
         out = null;
       }

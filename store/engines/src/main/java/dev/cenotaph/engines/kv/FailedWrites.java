@@ -2,8 +2,9 @@ package dev.cenotaph.engines.kv;
 
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 
-import dev.cenotaph.core.Fatal;
+import dev.cenotaph.engines.ScratchCopy;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Status;
 import org.rocksdb.TableFileCreationInfo;
@@ -23,7 +24,10 @@ final class FailedWrites extends AbstractEventListener {
   public void onTableFileCreated(TableFileCreationInfo file) {
     Status status = file.getStatus();
     if (isFatal(file.getReason(), status)) {
-      Fatal.halt("Cannot write a table file", new IOException(status.getState()));
+      ScratchCopy.spoilOrHalt(
+          Path.of(file.getDbName()),
+          "Cannot write a table file",
+          new IOException(status.getState()));
     }
   }
 

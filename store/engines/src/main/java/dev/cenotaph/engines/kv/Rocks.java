@@ -3,8 +3,8 @@ package dev.cenotaph.engines.kv;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.core.Fatal;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,7 +116,7 @@ public final class Rocks implements AutoCloseable {
           try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             db.flush(options, handles);
           } catch (RocksDBException e) {
-            Fatal.halt("Cannot flush " + folder, e);
+            throw ScratchCopy.spoilOrHalt(folder, "Cannot flush " + folder, e);
           }
           return true;
         });

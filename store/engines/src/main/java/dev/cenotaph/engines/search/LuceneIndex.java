@@ -1,11 +1,12 @@
 package dev.cenotaph.engines.search;
 
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.core.Fatal;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +136,8 @@ final class LuceneIndex implements Closeable {
     try {
       writer.commit();
     } catch (IOException e) {
-      Fatal.halt("Cannot commit the text index", e);
+      throw new UncheckedIOException(
+          ScratchCopy.spoilOrHalt(folder, "Cannot commit the text index", e));
     }
   }
 

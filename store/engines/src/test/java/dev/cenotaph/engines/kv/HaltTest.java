@@ -9,12 +9,14 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.appendlog.AppendLogEngine;
 import dev.cenotaph.participant.Throttle;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,8 +49,20 @@ class HaltTest {
     assertThat(outputOfHalted(FailingSync.class, folder)).contains("Backing up");
   }
 
+  @Test
+  void theSameFailuresInAScratchCopyOnlySpoilIt(@TempDir Path folder) throws Exception {
+    assertThat(outputOf(FailingScratch.class, folder, List.of(0)))
+        .contains("Spoilt: Cannot flush", "Spoilt: Cannot sync the append log");
+  }
+
+  /** It may be killed for halting slowly. */
   private static String outputOfHalted(Class<?> main, Path folder, String... wrapper)
       throws Exception {
+    return outputOf(main, folder, List.of(70, 137), wrapper);
+  }
+
+  private static String outputOf(
+      Class<?> main, Path folder, List<Integer> exitCodes, String... wrapper) throws Exception {
     Path output = folder.resolve("output");
     List<String> command = new ArrayList<>(List.of(wrapper));
     Collections.addAll(
@@ -65,7 +79,7 @@ class HaltTest {
             .start();
     try {
       assertThat(node.waitFor(60, SECONDS)).isTrue();
-      assertThat(node.exitValue()).as("halted, or killed for halting slowly").isIn(70, 137);
+      assertThat(node.exitValue()).isIn(exitCodes);
       return Files.readString(output);
     } finally {
       node.destroyForcibly();
@@ -89,15 +103,40 @@ class HaltTest {
 
     public static void main(String[] args) throws IOException {
       Path data = Path.of(args[0]);
-      backUp(
-          new KeyValueEngine(data),
-          data,
-          () -> {
-            for (int number = 1; number < 100; number++) {
-              Files.createSymbolicLink(
-                  data.resolve("%06d.sst".formatted(number)), data.resolve("no/such/folder"));
-            }
-          });
+      backUp(new KeyValueEngine(data), data, () -> blockTables(data));
+    }
+  }
+
+  private static void blockTables(Path data) throws IOException {
+    for (int number = 1; number < 100; number++) {
+      Files.createSymbolicLink(
+          data.resolve("%06d.sst".formatted(number)), data.resolve("no/such/folder"));
+    }
+  }
+
+  static final class FailingScratch {
+    private FailingScratch() {}
+
+    public static void main(String[] args) throws IOException {
+      Path tables = Path.of(args[0], "tables");
+      flush(tables, KeyValueEngine::new, () -> blockTables(tables));
+      flush(Path.of(args[0], "log"), AppendLogEngine::new, Thread.currentThread()::interrupt);
+      System.exit(0);
+    }
+
+    /** The failure is swallowed, as that of a write in the background would be. */
+    private static void flush(Path data, RowEngine.Opener opener, Io.Action fault) {
+      try (var ignored = ScratchCopy.in(data)) {
+        try (RowEngine engine = opener.open(data)) {
+          engine.apply(List.of(put(1, "ann", 1, "key", "value")));
+          fault.run();
+          engine.flush();
+        } catch (IOException | UncheckedIOException e) {
+          System.out.println("Failed: " + e);
+        }
+      } catch (IOException e) {
+        System.out.println("Spoilt: " + e.getMessage());
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.v1.CopyMessage;
 import dev.cenotaph.store.v1.Heartbeat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * the network's, so that a write crosses no other.
  */
 final class Leader {
+  private static final long TOGETHER_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Follower(Feed feed, FollowerState state) {}
 
   private final Messenger peers;
@@ -287,14 +290,18 @@ final class Leader {
         .orElse(0);
   }
 
-  /** For how long no follower has answered, if one is needed. */
+  /**
+   * For how long two followers have been silent together, if one is needed. When the last one that
+   * was in touch falls silent, nothing says that the fault is the primary's, and this is 0.
+   */
   synchronized long aloneNanos() {
-    return peers.isOnly(rule.accepted())
-        ? 0
-        : followers.values().stream()
+    long[] silences =
+        followers.values().stream()
             .mapToLong(each -> each.state().silenceNanos(clock.nanos()))
-            .min()
-            .orElse(0);
+            .sorted()
+            .toArray();
+    boolean together = silences.length > 1 && silences[1] - silences[0] < TOGETHER_NANOS;
+    return together && !peers.isOnly(rule.accepted()) ? silences[0] : 0;
   }
 
   synchronized void disconnected(String node) {

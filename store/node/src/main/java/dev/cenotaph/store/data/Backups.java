@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -80,8 +79,7 @@ public final class Backups implements BackupCatalog {
   private volatile @Nullable Entry drafted;
 
   private final InstantSource clock;
-  private final long openedAtMs;
-  private final long openedAtNanos = System.nanoTime();
+  private final SetAsideClock setAsideClock;
 
   /** Changes a copy of a backup's snapshot. */
   interface Edit {
@@ -95,7 +93,7 @@ public final class Backups implements BackupCatalog {
   /** The clock says when a backup has expired. */
   public Backups(StoreSpec store, Layout layout, InstantSource clock) throws IOException {
     this.clock = clock;
-    openedAtMs = clock.millis();
+    setAsideClock = new SetAsideClock(clock);
     root = layout.backups();
     retention = store.schedule().backupRetention();
     blobs = store.kind() == StoreKind.BLOB;
@@ -257,8 +255,8 @@ public final class Backups implements BackupCatalog {
         .anyMatch(backup -> folders.contains(backup.folder()));
   }
 
-  private static void markAside(Path folder) throws IOException {
-    var now = new Aside(Aside.FORMAT, System.currentTimeMillis());
+  private void markAside(Path folder) throws IOException {
+    var now = new Aside(Aside.FORMAT, setAsideClock.latestMs());
     Io.checked(() -> JsonFiles.write(new FolderDisk(folder), SET_ASIDE, now));
   }
 
@@ -365,12 +363,15 @@ public final class Backups implements BackupCatalog {
     }
   }
 
-  /** Rows that exist nowhere else do not go merely because the time of day has leapt. */
+  /** Takes the authority's time of day. Until then no backup that is set aside expires. */
+  public void heardTime(long authorityMs) {
+    setAsideClock.heard(authorityMs);
+  }
+
   private synchronized boolean hasExpired(Backup backup) {
-    long nowMs = clock.millis();
-    long steadyMs = openedAtMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedAtNanos);
-    return expiryOf(backup)
-        <= (setAsideAtMs.containsKey(backup.folder()) ? Math.min(nowMs, steadyMs) : nowMs);
+    return setAsideAtMs.containsKey(backup.folder())
+        ? setAsideClock.hasPassed(expiryOf(backup))
+        : expiryOf(backup) <= clock.millis();
   }
 
   private synchronized List<Backup> due() {

@@ -44,6 +44,9 @@ public interface Fencing extends LogRegistry, AutoCloseable {
   /** See {@link LogMarks#recordLoss}. */
   CompletableFuture<Void> recordLoss();
 
+  /** See {@link Participant#authorityTime}. */
+  CompletableFuture<Long> authorityTime();
+
   /** Lets the node serve. Until then only replays pass the gate. */
   void open();
 
@@ -85,6 +88,11 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public CompletableFuture<Void> recordLoss() {
         return live.participant().logMarks().recordLoss();
+      }
+
+      @Override
+      public CompletableFuture<Long> authorityTime() {
+        return live.participant().authorityTime();
       }
 
       @Override

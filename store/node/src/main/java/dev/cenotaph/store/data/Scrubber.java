@@ -6,6 +6,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.participant.DutyCycle;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Throttle;
@@ -85,7 +86,8 @@ public final class Scrubber implements AutoCloseable {
   /** It goes by a full scan, so its cost does not grow with the number of tombstones. */
   private void clean(Path copy, Positions erasures, Tombstones tombstones, Throttle throttle)
       throws IOException {
-    try (var engine = JournaledEngine.open(copy, Engines.of(context.identity().store().kind()))) {
+    try (var ignored = ScratchCopy.in(copy);
+        var engine = JournaledEngine.open(copy, Engines.of(context.identity().store().kind()))) {
       RowScan scan = engine.rows().rawScan();
       String cursor = "";
       do {

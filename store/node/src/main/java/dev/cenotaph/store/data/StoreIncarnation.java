@@ -99,6 +99,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     layout.auditSpool(),
                     custody,
                     DiskId.of(layout)));
+    fencing.authorityTime().thenAccept(context.backups()::heardTime);
     replayer = new Replayer(fencing.gate(), applier, context.counts(), marker.offset());
   }
 

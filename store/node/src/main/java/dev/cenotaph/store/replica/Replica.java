@@ -20,11 +20,13 @@ import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.Follower;
 import dev.cenotaph.store.replication.ServedMark;
+import dev.cenotaph.store.writable.ConfirmedBackup;
 import dev.cenotaph.store.writable.OtherCopies;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -114,13 +116,17 @@ public final class Replica implements NodeRole {
   @Override
   public Backup backup() throws IOException {
     StoreIncarnation store = current.store();
-    if (current.follower().trouble() == null) {
-      store.awaitApplied(new OtherCopies(context).endOf(current.link().target()));
-    }
-    Backup backup = store.backup();
+    Backup backup = ConfirmedBackup.take(store, context.backups(), this::confirmedEnd);
     store.checkpoint();
     served.maintain(store, current.follower());
     return backup;
+  }
+
+  /** The primary's offsets say nothing of a replica that cannot follow it. */
+  private OptionalLong confirmedEnd() {
+    return current.follower().trouble() == null
+        ? new OtherCopies(context).endOf(current.link().target())
+        : OptionalLong.empty();
   }
 
   @Override

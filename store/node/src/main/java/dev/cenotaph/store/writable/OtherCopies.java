@@ -11,6 +11,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.slf4j.LoggerFactory;
 
 /** Asks a shard's other copies what they hold. Each question blocks. */
@@ -31,16 +32,19 @@ public record OtherCopies(CopyContext context) {
         .flatMap(found -> ask(context.config(), context.identity().shard(), found));
   }
 
-  /** An offset that covers all that a primary has confirmed, or 0 if it does not answer. */
-  public long endOf(NodeSpec primary) {
-    return ask(context.config(), context.identity().shard(), primary)
-        .map(Holding::lastRecord)
-        .orElse(0L);
+  /** An offset that covers every confirmed write, unless that node is silent or does not lead. */
+  public OptionalLong endOf(NodeSpec primary) {
+    Position shard =
+        Position.newBuilder().setShard(context.identity().shard()).setOfPrimary(true).build();
+    return ask(context.config(), shard, primary).stream().mapToLong(Holding::lastRecord).findAny();
   }
 
   static Optional<Holding> ask(NodeConfig config, int number, NodeSpec node) {
+    return ask(config, Position.newBuilder().setShard(number).build(), node);
+  }
+
+  private static Optional<Holding> ask(NodeConfig config, Position shard, NodeSpec node) {
     ManagedChannel channel = Channels.peer(config, node.rpc());
-    Position shard = Position.newBuilder().setShard(number).build();
     try {
       var stub = ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE);
       return Optional.of(Holding.from(node.name(), stub.inquire(shard)));

@@ -155,7 +155,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     WritableCopy copy = primaries.of(shard.getShard());
     isCopyElseReplica(copy.context(), shard.getShard());
     // It reads a file, and the upkeep thread may be busy for longer than the caller waits.
-    CompletableFuture.supplyAsync(() -> copy.current().holding().withBackups(copy.context()))
+    (shard.getOfPrimary() ? copy.confirmPrimary() : CompletableFuture.completedFuture(null))
+        .thenApplyAsync(leads -> copy.current().holding().withBackups(copy.context()))
         .thenApply(all -> Holding.furthest(all.stream()).orElseThrow())
         .whenComplete(
             (best, failure) -> {

@@ -40,13 +40,51 @@ public final class SeedSwap {
     }
   }
 
+  /** A closed copy's folders. Each step may be repeated, and a crash may come between any two. */
+  public interface Steps {
+    boolean hasNextLog();
+
+    void dropLogAndBackups() throws IOException;
+
+    /** Does nothing if the fetched data is in place already. */
+    void swapInData() throws IOException;
+
+    void renameNextLog() throws IOException;
+  }
+
   /** Does what is left of a swap whose new log is whole, if there is one. It may be repeated. */
+  public static void finish(Steps steps) throws IOException {
+    if (steps.hasNextLog()) {
+      steps.dropLogAndBackups();
+      steps.swapInData();
+      steps.renameNextLog();
+    }
+  }
+
   public static void finish(CopyContext context) throws IOException {
-    if (Files.exists(nextLog(context))) {
+    finish(new OnDisk(context));
+  }
+
+  private record OnDisk(CopyContext context) implements Steps {
+    @Override
+    public boolean hasNextLog() {
+      return Files.exists(nextLog(context));
+    }
+
+    @Override
+    public void dropLogAndBackups() throws IOException {
       CopyFiles.dropLogAndBackups(context);
+    }
+
+    @Override
+    public void swapInData() throws IOException {
       if (context.data().isBeingReplaced()) {
         context.data().swapIn();
       }
+    }
+
+    @Override
+    public void renameNextLog() throws IOException {
       DurableFiles.rename(nextLog(context), context.layout().writes());
     }
   }

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
 /** A copy of a shard in a store that takes clients' writes, which it does while it leads. */
 public final class WritableCopy implements NodeRole {
   private static final long RECORD_LOSS_PATIENCE_S = 30;
+  private static final long CONFIRM_PATIENCE_S = 5;
   private static final Logger LOG = LoggerFactory.getLogger(WritableCopy.class);
 
   private final CopyContext context;
@@ -184,11 +186,23 @@ public final class WritableCopy implements NodeRole {
 
   @Override
   public Backup backup() throws IOException {
-    Optional.ofNullable(primary())
-        .filter(node -> !node.equals(context.identity().node()))
+    return ConfirmedBackup.take(current.store(), context.backups(), this::confirmedEnd);
+  }
+
+  /** A primary has given its engine each write by the time that it confirms it. */
+  private OptionalLong confirmedEnd() {
+    String primary = primary();
+    if (context.identity().node().equals(primary)) {
+      return confirmPrimary()
+          .thenApply(leads -> OptionalLong.of(0))
+          .orTimeout(CONFIRM_PATIENCE_S, TimeUnit.SECONDS)
+          .exceptionally(replaced -> OptionalLong.empty())
+          .join();
+    }
+    return Optional.ofNullable(primary)
         .flatMap(context.peers()::node)
-        .ifPresent(node -> current.store().awaitApplied(new OtherCopies(context).endOf(node)));
-    return current.store().backup();
+        .map(new OtherCopies(context)::endOf)
+        .orElse(OptionalLong.empty());
   }
 
   @Override

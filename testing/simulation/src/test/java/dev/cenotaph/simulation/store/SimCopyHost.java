@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.simulation.store.SimShard.Step;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Network;
+import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.copies.CopyHost;
@@ -17,7 +18,6 @@ import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.CopyMessage;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -190,12 +190,13 @@ final class SimCopyHost implements CopyHost, CopyLink {
     long end = backup.marker().offset();
     Lineage lineage = wanted.until(end);
     OptionalLong id = process.copyLog().idAfterSeed(wanted, end);
-    host.dropLog(Duration.ZERO);
+    host.rewind(Duration.ZERO);
     StoreDisks disks = host.disks();
-    disks.data = backup.at(new LogMarker(lineage.newest().epochId(), end));
-    disks.backups = List.of(disks.data);
+    disks.incoming = backup.at(new LogMarker(lineage.newest().epochId(), end));
+    disks.nextLog = SimDisk.writingInAnyOrder();
     WriteLog.createAtEndOf(
-        lineage, new LogFolder(disks.log, SimPrimary.WRITES, null), id, world.random());
+        lineage, new LogFolder(disks.nextLog, SimPrimary.WRITES, null), id, world.random());
+    SimSeedSwap.carryOut(world, host);
     return true;
   }
 }

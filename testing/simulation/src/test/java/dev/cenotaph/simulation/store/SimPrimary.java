@@ -76,6 +76,7 @@ final class SimPrimary implements SimRole {
     logLoop = running.loop("log");
     feedLoop = running.loop("feed");
     mustReach = host.logs().recordedOffset();
+    SimSeedSwap.finishAtStart(world, host, disks);
     DataFolder before = disks.data;
     recovered =
         Io.call(

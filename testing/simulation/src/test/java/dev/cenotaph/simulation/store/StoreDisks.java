@@ -20,6 +20,10 @@ public final class StoreDisks implements StoredData {
   SimDisk fences = new SimDisk();
   SimDisk spool = new SimDisk();
 
+  // Null except while a rebuilt copy swaps them in.
+  DataFolder incoming;
+  SimDisk nextLog;
+
   public DataFolder data() {
     return data;
   }
@@ -65,6 +69,8 @@ public final class StoreDisks implements StoredData {
     left.log = log.afterCrash(world);
     left.fences = fences.afterCrash(world);
     left.spool = spool.afterCrash(world);
+    left.incoming = incoming;
+    left.nextLog = nextLog == null ? null : nextLog.afterCrash(world);
     return left;
   }
 }

@@ -95,7 +95,9 @@ public final class StoreHost extends Host {
   public void replaceLog(boolean old, boolean everything, Duration downtime) {
     StoreDisks other = old && !images.isEmpty() ? world.pick(images) : new StoreDisks();
     shard.observer().tamperedWith(this);
-    dropLog(downtime);
+    rewind(downtime);
+    retireLog(disks);
+    disks.nextLog = null;
     disks.log = other.log.afterCrash(world);
     if (everything) {
       disks.data = other.data;
@@ -104,10 +106,9 @@ public final class StoreHost extends Host {
     }
   }
 
-  void dropLog(Duration downtime) {
-    rewind(downtime);
-    formerLogs.add(disks.log);
-    disks.log = SimDisk.writingInAnyOrder();
+  void retireLog(StoreDisks of) {
+    formerLogs.add(of.log);
+    of.log = SimDisk.writingInAnyOrder();
   }
 
   public Ailments ailments() {
