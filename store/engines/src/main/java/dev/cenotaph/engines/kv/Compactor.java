@@ -5,7 +5,10 @@ import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FI
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED;
 
 import dev.cenotaph.participant.Throttle;
+import java.io.IOException;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactRangeOptions;
@@ -22,11 +25,44 @@ import org.slf4j.LoggerFactory;
 /**
  * Rewrites a whole table at a throttle's pace, by resting that compaction's thread before each
  * file. Between those rests, the {@link RocksRateLimiter} allows it the throttle's rate.
+ *
+ * <p>It gives up before a file that may not fit. A compaction that fills the disk leaves RocksDB
+ * with an error that fails every flush until much room is free, and the Java binding cannot clear
+ * it.
  */
 final class Compactor extends AbstractEventListener {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  private record Job(Table table, CompactRangeOptions options, Throttle throttle) {}
+  /** RocksDB lets a file grow to twice its target size, which is 64 MiB at most. */
+  private static final long LARGEST_FILE_BYTES = 128 << 20;
+
+  /** For the flushes that go on meanwhile. */
+  private static final long SPARE_BYTES = 8 << 20;
+
+  private static final class Job {
+    final Table table;
+    final CompactRangeOptions options;
+    final Throttle throttle;
+    final LongSupplier freeBytes;
+    final AtomicLong unwrittenBytes;
+    volatile boolean lacksRoom;
+
+    Job(Table table, CompactRangeOptions options, Throttle throttle, LongSupplier freeBytes) {
+      this.table = table;
+      this.options = options;
+      this.throttle = throttle;
+      this.freeBytes = freeBytes;
+      unwrittenBytes = new AtomicLong(table.fileBytes());
+    }
+
+    void cancelUnlessAFileFits() {
+      long next = Math.min(unwrittenBytes.get(), LARGEST_FILE_BYTES);
+      if (freeBytes.getAsLong() < next + SPARE_BYTES) {
+        lacksRoom = true;
+        options.setCanceled(true);
+      }
+    }
+  }
 
   private final RocksRateLimiter pace;
   private volatile @Nullable Job job;
@@ -38,13 +74,15 @@ final class Compactor extends AbstractEventListener {
   }
 
   /** One thread at a time may call. */
-  void rewrite(Table table, Throttle throttle) throws RocksDBException {
+  void rewrite(Table table, Throttle throttle, LongSupplier freeBytes)
+      throws RocksDBException, IOException {
     try (CompactRangeOptions options = new CompactRangeOptions()) {
       options.setExclusiveManualCompaction(false).setMaxSubcompactions(1);
       options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       // A compaction sees a later cancellation only if the flag was set, either way, at its start.
       options.setCanceled(false);
-      job = new Job(table, options, throttle);
+      Job current = new Job(table, options, throttle, freeBytes);
+      job = current;
       try {
         pace.allowRewrite(throttle.bytesPerSecond());
         // It can begin only while no merge runs, and paced merges may follow each other for ever.
@@ -53,6 +91,10 @@ final class Compactor extends AbstractEventListener {
         }
         table.compact(options);
       } catch (RocksDBException e) {
+        if (current.lacksRoom) {
+          throw new IOException(
+              "No space left to rewrite a table of %d MiB".formatted(table.fileBytes() >> 20), e);
+        }
         if (options.canceled()) {
           throw new CancellationException("The purge was stopped");
         }
@@ -71,7 +113,7 @@ final class Compactor extends AbstractEventListener {
     if (current != null && info.compactionReason() == CompactionReason.kManualCompaction) {
       jobId = info.jobId();
       try {
-        resumeMerges(current.table());
+        resumeMerges(current.table);
       } catch (RocksDBException e) {
         LOG.warn("Merges must wait for the end of the purge: {}", e.toString());
       }
@@ -84,11 +126,12 @@ final class Compactor extends AbstractEventListener {
     if (current != null && file.getJobId() == jobId) {
       pace.allowRewrite(0);
       try {
-        current.throttle().rest();
+        current.throttle.rest();
       } catch (CancellationException e) {
-        current.options().setCanceled(true);
+        current.options.setCanceled(true);
       }
-      pace.allowRewrite(current.throttle().bytesPerSecond());
+      current.cancelUnlessAFileFits();
+      pace.allowRewrite(current.throttle.bytesPerSecond());
     }
   }
 
@@ -96,7 +139,8 @@ final class Compactor extends AbstractEventListener {
   public void onTableFileCreated(TableFileCreationInfo file) {
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
-      current.throttle().wrote(file.getFileSize());
+      current.unwrittenBytes.addAndGet(-file.getFileSize());
+      current.throttle.wrote(file.getFileSize());
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -155,12 +156,16 @@ public final class Rocks implements AutoCloseable {
    * Rewrites every table. Subjects are spread by hash, so a few erasures already touch most files.
    */
   public void purge(Purge purge) throws IOException {
+    purge(purge, folder.toFile()::getUsableSpace);
+  }
+
+  void purge(Purge purge, LongSupplier freeBytes) throws IOException {
     call(
         () -> {
           for (Family family : families) {
             // A levelled table takes no other compaction meanwhile, so it rests only afterwards.
             Throttle pace = family.layout() == Layout.IN_ORDER ? Throttle.NONE : purge.throttle();
-            tuning.compactor.rewrite(table(family), pace);
+            tuning.compactor.rewrite(table(family), pace, freeBytes);
             purge.throttle().rest();
           }
           OldFiles old = new OldFiles(db, folder);

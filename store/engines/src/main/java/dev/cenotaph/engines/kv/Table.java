@@ -37,6 +37,10 @@ public final class Table {
         .sum();
   }
 
+  long fileBytes() {
+    return db.getColumnFamilyMetaData(handle).size();
+  }
+
   long unflushedBytes() {
     try {
       return db.getLongProperty(handle, "rocksdb.cur-size-all-mem-tables");
