@@ -19,7 +19,7 @@ the node's own clock have passed its expiry. Its retention is counted from the l
 
 ## Test
 
-`BackupsTest.aSetAsideBackupOutlivesAStartOnAFastClock`, which was expected to fail. `RepairTest.backupsOfRowsThatAPrimaryGaveUpStayUntilTheyExpire` has
+`BackupsTest.aSetAsideBackupOutlivesAStartOnAFastClock`, with the mutant `one-clock-expires-a-backup`. `RepairTest.backupsOfRowsThatAPrimaryGaveUpStayUntilTheyExpire` has
 the leap.
 
 ## Cost

@@ -34,3 +34,6 @@ A prototype held each confirmation until the authority had committed the mark. W
 write went from 5.7 to 55 ms in one pair of runs, and from 12 to 20 ms in another. Neither broke a promise. It was not finished: it puts a steady
 stream of commits from every busy shard into the fence log, ties writes to the receipts of large erasures, and leaves writes unanswered while the
 authority is down. A witness in the authority's memory, reached by a barrier, would cost less, and was not tried.
+
+A rule that a restarted copy must catch up before it votes was considered, and closes nothing. A takeover already hears both members of each pair if either has
+restarted. When both are put back, the write may be on no disk that is left, so there is nothing to catch up from.

@@ -19,7 +19,7 @@ steps, and crashes before any of them.
 
 ## Test
 
-`ReseedTest.aCrashWhileTheBackupIsSwappedInLosesNoLog`.
+`ReseedTest.aCrashWhileTheBackupIsSwappedInLosesNoLog`, and the simulation with the mutant `log-swapped-before-data`.
 
 ## Cost
 

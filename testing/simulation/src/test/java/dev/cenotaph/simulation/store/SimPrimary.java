@@ -86,6 +86,12 @@ final class SimPrimary implements SimRole {
       world.note("state: primary restores its newest backup", host, disks.marker());
     }
     opened = recovered instanceof Recovery.Ready ready ? ready.log() : null;
+    world.require(
+        opened != null || !disks.justRebuilt,
+        Promise.SOUND_LOG_SERVES,
+        "%s has lost its log to a crash while it was rebuilt",
+        host);
+    disks.justRebuilt = false;
     around = new SimCopyHost(world, process);
     trimmedTo = opened == null ? 0 : opened.startOffset();
     host.shard().ifPresent(shard -> disks.log.delaySyncs(logLoop, this::awaitDisk));

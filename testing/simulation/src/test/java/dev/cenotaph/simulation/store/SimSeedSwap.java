@@ -24,6 +24,7 @@ final class SimSeedSwap implements SeedSwap.Steps {
 
   /** Once the fetched data and the next log are on the disks. */
   static void carryOut(World world, StoreHost host) {
+    host.disks().justRebuilt = true;
     var swap = new SimSeedSwap(world, host, host.disks(), true);
     Io.run(() -> SeedSwap.finish(swap));
     if (swap.goesOn("backup")) {

@@ -24,6 +24,9 @@ public final class StoreDisks implements StoredData {
   DataFolder incoming;
   SimDisk nextLog;
 
+  /** Whether a swap has begun since the last start, and no fault but a crash has followed. */
+  boolean justRebuilt;
+
   public DataFolder data() {
     return data;
   }
@@ -70,6 +73,7 @@ public final class StoreDisks implements StoredData {
     left.fences = fences.afterCrash(world);
     left.spool = spool.afterCrash(world);
     left.incoming = incoming;
+    left.justRebuilt = justRebuilt;
     left.nextLog = nextLog == null ? null : nextLog.afterCrash(world);
     return left;
   }

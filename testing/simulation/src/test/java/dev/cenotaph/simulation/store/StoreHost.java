@@ -262,6 +262,7 @@ public final class StoreHost extends Host {
 
   void rewind(Duration downtime) {
     crash(downtime);
+    disks.justRebuilt = false;
     rewoundAt = Math.max(rewoundAt, world.now());
   }
 
