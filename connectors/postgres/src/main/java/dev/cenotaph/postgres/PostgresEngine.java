@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,17 +22,31 @@ import java.util.function.Supplier;
 
 /** Sweeps and progress on one connection, and fences and the lease on another. */
 final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
+  /**
+   * A fence's position is its place in the log, unless a recovery has reordered the log. Rows and
+   * keys are dated by these positions, so the fences that are here keep theirs and the others follow
+   * them. The log has them all, so both end at the same position once it is installed.
+   */
   private static final String ADD_FENCES =
       """
       MERGE INTO cenotaph_private.fence f USING (
-        SELECT subject COLLATE "C", max(generation) AS generation, max(n) + ? AS position
-        FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY given (subject, generation, n)
+        SELECT subject, max(generation) AS generation, max(position) AS position FROM (
+          SELECT subject COLLATE "C", generation,
+            greatest(after + n, held + row_number() OVER (ORDER BY n)) AS position
+          FROM (VALUES (?::bigint, ?::bigint)) log (after, held),
+            unnest(?::text[], ?::bigint[]) WITH ORDINALITY given (subject, generation, n)
+          WHERE after >= held OR generation > coalesce(
+            (SELECT had.generation FROM cenotaph.fence had WHERE had.subject = given.subject COLLATE "C"), 1)) lacking
         GROUP BY 1) added ON f.subject = added.subject
       WHEN NOT MATCHED THEN INSERT VALUES (added.subject, added.generation, added.position)
       WHEN MATCHED AND f.position < added.position THEN UPDATE
       SET generation = greatest(f.generation, added.generation), position = added.position,
         erased_at = CASE WHEN added.generation > f.generation + f.erased::integer THEN now()
           ELSE f.erased_at END""";
+
+  /** Until the fences here are exactly the log's first ones, the hash is that of no log. */
+  private static final String SET_HEAD =
+      "UPDATE cenotaph.state SET position = ?, hash = CASE WHEN ? THEN ? ELSE hash END";
 
   /** One look-up for each subject: a hash index cannot serve "= ANY" without a bitmap scan. */
   private static final String POSITIONS =
@@ -183,25 +198,28 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public void install(List<Fence> added, LogHead through) throws IOException {
-    long position = through.getPosition();
-    fences.save(
-        sql -> {
-          sql.run(
-              ADD_FENCES,
-              position - added.size(),
-              added.stream().map(Fence::getSubject).toArray(String[]::new),
-              added.stream().mapToLong(Fence::getGeneration).toArray());
-          if (added.stream().anyMatch(fence -> !Generations.isTombstone(fence.getGeneration()))) {
-            sql.run("SELECT cenotaph_private.find_undated()");
-          }
-          return true;
-        },
-        "installed_by = pg_current_xact_id(), position = greatest(position, ?),"
-            + " hash = CASE WHEN position < ? THEN ? ELSE hash END",
-        position,
-        position,
-        through.getHash().toByteArray());
+    fences.save(sql -> add(sql, added, through), "installed_by = pg_current_xact_id()");
     publish(through);
+  }
+
+  private static boolean add(Sql sql, List<Fence> added, LogHead through) throws SQLException {
+    long end = through.getPosition();
+    long after = end - added.size();
+    long held = sql.number("SELECT position FROM cenotaph.state");
+    sql.run(
+        ADD_FENCES,
+        after,
+        held,
+        added.stream().map(Fence::getSubject).toArray(String[]::new),
+        added.stream().mapToLong(Fence::getGeneration).toArray());
+    if (after < held) {
+      end = Math.max(end, sql.number("SELECT greatest(?, max(position)) FROM cenotaph.fence", held));
+    }
+    sql.run(SET_HEAD, end, end == through.getPosition(), through.getHash().toByteArray());
+    if (added.stream().anyMatch(fence -> !Generations.isTombstone(fence.getGeneration()))) {
+      sql.run("SELECT cenotaph_private.find_undated()");
+    }
+    return true;
   }
 
   /** From here on, a snapshot that lacks these fences knows that it does. */
