@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.authority.recovery.AuthorityRecovery;
+import dev.cenotaph.authority.recovery.Ruling;
 import dev.cenotaph.core.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ class AuthorityRecoveryTest extends RecoveryFixture {
     wipeAuthority();
     var order =
         new AuthorityRecovery.Order(
-            cluster.tokens.operator(), null, new TreeSet<>(List.of(COPY)), new TreeSet<>());
+            cluster.tokens.operator(), null, new TreeSet<>(List.of(COPY)), new TreeSet<>(), Ruling.NONE);
     try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
       recovery.prepare();
       recovery.commit();

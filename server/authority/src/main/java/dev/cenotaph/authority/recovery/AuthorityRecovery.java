@@ -64,7 +64,7 @@ public final class AuthorityRecovery implements Closeable {
    * @param overruled nodes, or "backup", whose fence logs are not to be followed
    */
   public record Order(
-      String token, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled) {}
+      String token, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled, Ruling ruling) {}
 
   private record Prepared(
       RecoveryPeers.Survey survey, Image state, Image audit, LogPosition position) {}
@@ -92,9 +92,12 @@ public final class AuthorityRecovery implements Closeable {
     survey.members().keySet().forEach(member -> images.addSurvivor(member, peers));
     Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
     List<Mark> marks = Lists.transform(survey.stores(), store -> store.status().getMark());
+    List<StoreCopy> mirrors =
+        survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
+    int members = config.cluster().authority().size();
     Rebuild rebuild =
         new Rebuild(
-            new Histories(images.all(), survey.stores(), marks), order.overruled, images::addEmpty);
+            new Histories(images.all(), survey.stores(), marks, members), mirrors, order.overruled, order.ruling, images::addEmpty);
     SurvivingTokens survivingTokens =
         new SurvivingTokens(config, rebuild.standing(), survey.stores());
     List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
@@ -111,10 +114,8 @@ public final class AuthorityRecovery implements Closeable {
 
     Image state = rebuild.state();
     registerForgotten(state, stores, by);
-    List<StoreCopy> mirrors =
-        survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
     Chain longest =
-        rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by, mirrors);
+        rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     Image audit = rebuild.mergeAuditTrails();

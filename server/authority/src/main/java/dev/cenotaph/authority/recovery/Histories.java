@@ -3,12 +3,15 @@ package dev.cenotaph.authority.recovery;
 import static java.util.Comparator.comparing;
 
 import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How the surviving disks and the backup relate to each other. One may continue another. It may
@@ -17,8 +20,62 @@ import java.util.List;
  *
  * @param stores the store nodes' copies of the fence log
  * @param witnessed their marks. Stores are given only what was committed.
+ * @param members how many nodes the authority has
  */
-record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> witnessed) {
+record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> witnessed, int members) {
+  Histories with(List<Image> more) {
+    return new Histories(
+        Stream.concat(images.stream(), more.stream()).toList(), stores, witnessed, members);
+  }
+
+  /**
+   * The disks whose last commands a leader that is lost may have replaced. Of a majority, one would
+   * show that leader's term.
+   */
+  List<Image> unvouched() {
+    List<Image> current = current();
+    long disks =
+        images.stream()
+            .filter(image -> !image.isBackup() && !image.fenceEnd().equals(LogPosition.NONE))
+            .filter(image -> current.stream().anyMatch(disk -> disk.era() == image.era()))
+            .count();
+    return disks > members / 2 ? List.of() : current;
+  }
+
+  /** How much of a disk's fence log is known to have been committed. */
+  long committedThrough(Image disk, List<? extends Mirrored> mirrors) {
+    if (witnessed.stream().anyMatch(mark -> isLast(disk, mark))) {
+      return disk.length();
+    }
+    long known = disk.committed().position();
+    for (Chain store : stores) {
+      known = Math.max(known, store.sharedWith(disk));
+    }
+    for (Image image : images) {
+      known = Math.max(known, Math.min(image.sharedWith(disk), image.committed().position()));
+    }
+    for (Mirrored mirror : mirrors) {
+      long end = mirror.mirrored().getPosition();
+      if (end > known && end <= disk.length() && disk.headAt(end).equals(mirror.mirrored())) {
+        known = end;
+      }
+    }
+    // Acknowledgements go by position, so after a replaced command they may be another fence's.
+    if (!putBack(disk)) {
+      for (Act act : disk.view().acts(known, disk.length() - known)) {
+        if (disk.trail().notes().acknowledgedAtMs(act.position()).orElse(0L) >= act.atMs()) {
+          known = act.position();
+        }
+      }
+    }
+    return known;
+  }
+
+  private static boolean isLast(Image disk, Mark mark) {
+    return applied(disk, mark)
+        && mark.getNumber() == disk.view().controls().saved().getMark().getNumber();
+  }
+
   /** The latest first, without those that end in entries which Raft discarded. */
   List<Image> standing() {
     return images.stream()

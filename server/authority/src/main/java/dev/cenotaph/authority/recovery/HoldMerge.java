@@ -45,6 +45,7 @@ final class HoldMerge {
 
   private final Image state;
   private final List<Image> others;
+  private final Doubts doubts;
   private final List<String> notes;
   private final ListMultimap<String, Found<Hold>> inForce = ArrayListMultimap.create();
   private final ListMultimap<String, HeldRequest> cancelled = ArrayListMultimap.create();
@@ -55,7 +56,8 @@ final class HoldMerge {
    *
    * @param notes is given a line for each thing that the operator should check
    */
-  HoldMerge(Image state, List<Image> others, List<String> notes) {
+  HoldMerge(Image state, List<Image> others, Doubts doubts, List<String> notes) {
+    this.doubts = doubts;
     this.state = state;
     this.others = others;
     this.notes = notes;
@@ -79,14 +81,14 @@ final class HoldMerge {
     }
   }
 
-  /** Whether any history has a hold in force that this generation of a subject falls under. */
+  /** Whether this generation of a subject is spared, or under a hold in force in any history. */
   boolean protects(String subject, long generation) {
     return !Generations.isTombstone(generation)
-        && inForce.get(subject).stream()
+        && (doubts.protects(subject, generation) || inForce.get(subject).stream()
             .anyMatch(
                 hold ->
                     hold.generation == generation
-                        || (hold.generation < generation && endedIn(hold).isEmpty()));
+                        || (hold.generation < generation && endedIn(hold).isEmpty())));
   }
 
   /**
@@ -155,20 +157,20 @@ final class HoldMerge {
     notes.add("Another copy erased %s, who is held. That erasure waits.".formatted(subject));
   }
 
-  /** Holds a subject, so that the operator decides whether an erasure goes ahead. */
-  void ask(String subject, Intent asked) {
-    String question =
-        "One history erased %s and another reopened them, in an unknown order. Lift this hold to erase them, or cancel the request first."
+  /** Holds a subject whom the operator has spared, so that the request is not lost. */
+  void spare(String subject, Intent asked) {
+    String reason =
+        "A recovery spared %s from an erasure that was in doubt. Lift this hold to erase them, or cancel the request first."
             .formatted(subject);
     state.salvage(
         Salvage.newBuilder()
             .addHolds(
                 Hold.newBuilder()
                     .setSubject(subject)
-                    .setReason(question)
+                    .setReason(reason)
                     .setPlacedBy("recovery")
                     .setPlacedAtMs(System.currentTimeMillis())));
-    notes.add(question);
+    notes.add(reason);
     defer(subject, asked);
   }
 

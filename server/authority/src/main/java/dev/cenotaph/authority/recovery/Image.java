@@ -35,23 +35,35 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The authority's whole state according to one disk or backup, in a working copy. */
 final class Image implements Chain, Closeable {
   private final String name;
+  private final Path work;
+  private final String clusterId;
   private final FenceMachine fences;
   private final AuditMachine audit;
   private LogPosition fenceEnd = LogPosition.NONE;
   private LogPosition auditEnd = LogPosition.NONE;
   private @Nullable View committed;
   private @Nullable View loaded;
+  private @Nullable Replay fenceGroup;
+  private @Nullable Replay auditGroup;
+  private @Nullable Image shortened;
+
+  /** By the fence log's length: the first command after the snapshot that left it so. */
+  private final NavigableMap<Long, Long> reachedBy = new TreeMap<>();
 
   /** The first of its own fences that has been given a requester since it was loaded. */
   private long firstRenamed = Long.MAX_VALUE;
 
   Image(String name, Path work, String clusterId) {
     this.name = name;
+    this.work = work;
+    this.clusterId = clusterId;
     fences = new FenceMachine(work.resolve("state"), clusterId);
     audit = new AuditMachine(work.resolve("audit"));
   }
@@ -69,7 +81,27 @@ final class Image implements Chain, Closeable {
   }
 
   void load(Replay fenceGroup, Replay auditGroup) throws IOException {
-    fenceEnd = fenceGroup.into(fences, () -> committed = view());
+    load(fenceGroup, auditGroup, Long.MAX_VALUE);
+  }
+
+  /**
+   * The same source as it was before the command that made a fence, which its snapshot must lack.
+   * It is closed with this one. Call it once at most.
+   */
+  Image before(long position) {
+    long command = requireNonNull(reachedBy.ceilingEntry(position)).getValue();
+    Image image = new Image(name, work.resolve("shortened"), clusterId);
+    shortened = image;
+    Io.run(() -> image.load(requireNonNull(fenceGroup), requireNonNull(auditGroup), command - 1));
+    return image;
+  }
+
+  private void load(Replay fenceGroup, Replay auditGroup, long commands) throws IOException {
+    this.fenceGroup = fenceGroup;
+    this.auditGroup = auditGroup;
+    Machine first =
+        new FirstCommands(fences, commands, command -> reachedBy.putIfAbsent(length(), command));
+    fenceEnd = fenceGroup.into(first, () -> committed = view());
     auditEnd = auditGroup.into(audit, () -> {});
     loaded = view();
   }
@@ -252,6 +284,9 @@ final class Image implements Chain, Closeable {
   public void close() {
     fences.close();
     audit.close();
+    if (shortened != null) {
+      shortened.close();
+    }
   }
 
   private static long highest(LogPosition position) {

@@ -6,6 +6,7 @@ import static java.util.function.BinaryOperator.maxBy;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -14,9 +15,12 @@ import dev.cenotaph.authority.state.v1.WriteOff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -30,15 +34,31 @@ final class Rebuild {
   private final Set<String> overruled;
   private final List<Image> standing;
   private final List<String> notes = new ArrayList<>();
+  private final Doubts doubts;
+  private final List<? extends Mirrored> mirrors;
+
+  /** Disks that end in a spared erasure. Each is followed only as far as a shorter image goes. */
+  private final Set<Chain> cutShort = new HashSet<>();
+
   private final Image state;
 
   /** The standing images that no other continues, apart from the state. */
   private final List<Image> forks;
 
   /** {@code empty} gives an image with nothing in it, for when no other may be followed. */
-  Rebuild(Histories histories, Set<String> overruled, Supplier<Image> empty) {
-    this.histories = histories;
+  Rebuild(Histories found, List<? extends Mirrored> mirrors, Set<String> overruled, Ruling ruling, Supplier<Image> empty) {
+    this.mirrors = mirrors;
     this.overruled = overruled;
+    doubts = new Doubts(ruling, notes);
+    List<Image> shortened = new ArrayList<>();
+    for (Image disk : found.unvouched()) {
+      OptionalLong spared = doubts.tail(disk, found.committedThrough(disk, mirrors));
+      if (spared.isPresent() && followed(disk)) {
+        cutShort.add(disk);
+        shortened.add(disk.before(spared.getAsLong()));
+      }
+    }
+    histories = found.with(shortened);
     standing = histories.standing();
     List<Image> latest = new ArrayList<>();
     for (Image image : standing) {
@@ -79,12 +99,12 @@ final class Rebuild {
   }
 
   /** Merges the fences and holds, begins the new era, and gives the longest fence log. */
-  Chain merge(Recover.Builder recover, String by, List<? extends Mirrored> mirrors) {
+  Chain merge(Recover.Builder recover, String by) {
     List<Chain> copies =
         ImmutableList.copyOf(Iterables.concat(List.of(state), standing, histories.stores()));
     Chain longest = Merge.longest(copies.stream().filter(this::followed).distinct().toList());
     List<Image> followed = standing.stream().filter(this::followed).toList();
-    HoldMerge holds = new HoldMerge(state, forks, notes);
+    HoldMerge holds = new HoldMerge(state, forks, doubts, notes);
     long delivered =
         histories.stores().stream().filter(this::followed).mapToLong(Chain::length).max().orElse(0);
     RecoveryRefusedException.throwIfAny(holds.disputes(followed, delivered));
@@ -99,18 +119,20 @@ final class Rebuild {
     LastWords words = new LastWords(state, others, histories.current());
     Maps.toMap(others, state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
-    Map<String, Intent> undecided = new LinkedHashMap<>();
-    words.undone().forEach(undone -> redo(undone, holds, deferred, undecided));
+    words.undone().forEach(undone -> redo(undone, holds, deferred));
     for (Mirrored mirror : mirrors) {
       deferred.putAll(Merge.reach(state, mirror, holds, notes));
     }
-    words.reopenedByStores(own, whole).forEach(undone -> redo(undone, holds, deferred, undecided));
+    words.reopenedByStores(own, whole).forEach(undone -> redo(undone, holds, deferred));
+    Map<String, Intent> spared = doubts.settle();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();
+    deferred.keySet().removeAll(spared.keySet());
     deferred.forEach(holds::defer);
-    undecided.keySet().removeIf(subject -> state.view().subject(subject).getErased());
-    undecided.forEach(holds::ask);
+    Maps.filterKeys(spared, subject -> !state.view().subject(subject).getErased())
+        .forEach(holds::spare);
+    new SurvivingOrders(state, forks, notes).repeat();
     return longest;
   }
 
@@ -118,8 +140,7 @@ final class Rebuild {
   private void redo(
       LastWords.Undone undone,
       HoldMerge holds,
-      Map<String, Intent> deferred,
-      Map<String, Intent> undecided) {
+      Map<String, Intent> deferred) {
     String subject = undone.subject();
     if (holds.protects(subject, state.view().subject(subject).getGeneration())) {
       deferred.putIfAbsent(subject, undone.erasure());
@@ -127,8 +148,8 @@ final class Rebuild {
       Merge.erase(state, subject, undone.erasure());
       notes.add(
           "%s was erased after another history's reopening, and is again.".formatted(subject));
-    } else {
-      undecided.put(subject, undone.erasure());
+    } else if (!doubts.spares(undone)) {
+      Merge.erase(state, subject, undone.erasure());
     }
   }
 
@@ -163,6 +184,15 @@ final class Rebuild {
         Collections.max(
             bestOfEra.values(),
             sound.thenComparingLong(image -> image.trail().notes().lastCheckpoint().getNumber()));
+    histories.images().stream()
+        .map(image -> image.trail().notes().lastCheckpoint())
+        .distinct()
+        .filter(last -> last.getNumber() > 0 && !goesOn(last, audit))
+        .forEach(
+            last ->
+                notes.add(
+                    "The chain of checkpoints that reached number %d, with the hash %s, ends there. No later export extends it."
+                        .formatted(last.getNumber(), HexFormat.of().formatHex(last.getHash().toByteArray()))));
     for (Image other : histories.images()) {
       if (!other.equals(audit)) {
         audit.takeAuditTrail(other, followed(other));
@@ -173,12 +203,16 @@ final class Rebuild {
     return audit;
   }
 
+  private static boolean goesOn(Checkpoint checkpoint, Image audit) {
+    return audit.trail().notes().checkpoints(checkpoint.getNumber() - 1, 1).contains(checkpoint);
+  }
+
   private boolean supersedes(Image later, Image earlier) {
     return (followed(later) || !followed(earlier))
         && Histories.continues(later.view(), earlier.view());
   }
 
   private boolean followed(Chain copy) {
-    return !overruled.contains(copy.name());
+    return !overruled.contains(copy.name()) && !cutShort.contains(copy);
   }
 }

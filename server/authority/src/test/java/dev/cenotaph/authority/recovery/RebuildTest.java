@@ -11,7 +11,6 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
@@ -96,6 +95,17 @@ class RebuildTest {
   }
 
   @Test
+  void aChainOfCheckpointsThatCannotGoOnIsNamed() throws IOException {
+    Timeline lost = now.copy().checkpoint("aaaa");
+    now.recover().checkpoint("bbbb");
+
+    Result result = found.disk("a", now).disk("b", now).backup(lost).recover();
+
+    assertThat(result.audit().name()).isEqualTo("backup");
+    assertThat(result.notes()).singleElement().asString().contains("number 1, with the hash bbbb");
+  }
+
+  @Test
   void disksThatWerePutBackAndStartedDoNotOutrankTheBackup() throws IOException {
     Timeline putBack = now.copy().elect();
     now.hold("ann");
@@ -168,10 +178,13 @@ class RebuildTest {
     Timeline lost = now.copy().erase("ann").reopen("ann");
     now.recover().erase("ann");
 
-    Result result = found.disk("a", now).store("ledger-0", lost).recover();
+    assertThatThrownBy(found.disk("a", now).store("ledger-0", lost)::recover)
+        .hasMessageContaining("erased ann and another reopened them")
+        .hasMessageContaining("--erase-doubtful");
+    Result result = found.disk("a", now).ruling(true).recover();
 
-    assertThat(holds(result).activeOn("ann")).hasSize(1);
-    assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
+    assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
+    assertThat(holds(result).activeOn("ann")).isEmpty();
   }
 
   @Test
@@ -195,19 +208,13 @@ class RebuildTest {
   }
 
   @Test
-  void aDeposedLeadersErasureIsLeftOutThoughItsDiskAloneSurvives() throws IOException {
-    Result result = found.disk("a", now.deposed().erase("ann")).store("ledger-0", now).recover();
-
-    boolean erased = result.state().view().subject("ann").getErased();
-    KnownBug.expectedToFail("recovery-limits", () -> assertThat(erased).isFalse());
-  }
-
-  @Test
   void theOperatorDecidesIfNothingShowsWhichCameLater() throws IOException {
     Timeline lost = now.copy().erase("ann").reopen("ann");
     now.erase("bo").erase("ann");
+    found.store("notes-0", now).store("ledger-0", lost);
 
-    Result result = found.store("notes-0", now).store("ledger-0", lost).recover("ledger-0");
+    assertThatThrownBy(() -> found.recover("ledger-0")).hasMessageContaining("--spare");
+    Result result = found.ruling(false, "ann").recover("ledger-0");
 
     assertThat(result.notes()).anyMatch(note -> note.contains("ann") && note.contains("unknown"));
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(3);

@@ -23,6 +23,8 @@ final class Survivors implements AutoCloseable {
   private final List<Image> opened = new ArrayList<>();
   private final Path dir;
   private long era;
+  private int members = 1;
+  private Ruling ruling = Ruling.NONE;
 
   Survivors(Path dir) {
     this.dir = dir;
@@ -32,6 +34,17 @@ final class Survivors implements AutoCloseable {
     Image image = open(name);
     history.loadInto(image);
     images.add(image);
+    return this;
+  }
+
+  /** Unless this is called, any disk is a majority. */
+  Survivors ofMembers(int count) {
+    members = count;
+    return this;
+  }
+
+  Survivors ruling(boolean eraseOthers, String... spared) {
+    ruling = new Ruling(Set.of(spared), eraseOthers);
     return this;
   }
 
@@ -62,9 +75,9 @@ final class Survivors implements AutoCloseable {
     List<Image> sources = List.copyOf(images);
     images.clear();
     Rebuild rebuild =
-        new Rebuild(new Histories(sources, stores, marks), Set.of(overruled), this::empty);
+        new Rebuild(new Histories(sources, stores, marks, members), mirrors, Set.of(overruled), ruling, this::empty);
     era += 1L << 40;
-    rebuild.merge(Recover.newBuilder().setRevision(era), "olga", mirrors);
+    rebuild.merge(Recover.newBuilder().setRevision(era), "olga");
     return new Result(rebuild.state(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }
 

@@ -3,6 +3,8 @@ package dev.cenotaph.authority.recovery;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.Batches;
+import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Machine;
 import dev.cenotaph.authority.state.FenceMachine;
@@ -22,6 +24,7 @@ import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +137,32 @@ final class Timeline implements AutoCloseable {
 
   Timeline cancel(String subject) {
     return control(Control.newBuilder().setCancel(holds().requestsOf(subject).last()));
+  }
+
+  /** The audit log records that the last fence was acknowledged. */
+  Timeline acknowledge() {
+    Note.Builder note = Note.newBuilder();
+    note.getAcknowledgementsBuilder()
+        .addMarksBuilder()
+        .setPosition(view.position())
+        .setAtMs(clock.incrementAndGet());
+    return note(note);
+  }
+
+  /** The audit log's first checkpoint. */
+  Timeline checkpoint(String hash) {
+    Note.Builder note = Note.newBuilder();
+    note.getCheckpointBuilder()
+        .getCheckpointBuilder()
+        .setNumber(1)
+        .addAllPositions(Collections.nCopies(Log.values().length, 0L))
+        .setHash(ByteString.fromHex(hash));
+    return note(note);
+  }
+
+  private Timeline note(Note.Builder note) {
+    audited.add(Batches.note(note.build()));
+    return this;
   }
 
   /** A store refuses a write. */

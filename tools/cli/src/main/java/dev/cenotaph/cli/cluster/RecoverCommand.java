@@ -3,6 +3,7 @@ package dev.cenotaph.cli.cluster;
 import dev.cenotaph.authority.recovery.AuthorityRecovery;
 import dev.cenotaph.authority.recovery.RecoveryRefusedException;
 import dev.cenotaph.authority.recovery.Report;
+import dev.cenotaph.authority.recovery.Ruling;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -43,7 +44,7 @@ public class RecoverCommand extends NodeCommand {
     LocalCluster cluster = withNodeStopped();
     NodeConfig config = cluster.layout().config(node);
     var order =
-        new AuthorityRecovery.Order(token(clusterFile()), backup, options.lost, options.overruled);
+        new AuthorityRecovery.Order(token(clusterFile()), backup, options.lost, options.overruled, new Ruling(options.spared, options.eraseDoubtful));
     try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
       Report report = recovery.prepare();
       remarks().println(report.summary());

@@ -21,6 +21,18 @@ final class RecoveryOptions {
           "A node, or \"backup\", whose fence log disagrees and is not to be followed. Subjects that only it erased are erased anew, unless they are held. This is audited.")
   SortedSet<String> overruled = new TreeSet<>();
 
+  @Option(
+      names = "--spare",
+      paramLabel = "SUBJECT",
+      description =
+          "A subject whose erasure the command has listed as in doubt, and whose rows must stay. They are held, and the request waits. This is audited.")
+  SortedSet<String> spared = new TreeSet<>();
+
+  @Option(
+      names = "--erase-doubtful",
+      description = "Erase each other subject whose erasure is in doubt. This is audited.")
+  boolean eraseDoubtful;
+
   @Option(names = "--yes", description = "Do not ask before the authority's state is replaced.")
   boolean yes;
 }

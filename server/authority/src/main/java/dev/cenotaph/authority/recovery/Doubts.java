@@ -1,0 +1,92 @@
+package dev.cenotaph.authority.recovery;
+
+import com.google.common.collect.Sets;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.protocol.Generations;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The erasures of which the sources do not show whether they stand. To apply one may destroy rows
+ * that were meant to stay, and to leave it out may serve an erased subject. So the recovery is
+ * refused, and nothing is served, until the operator has ruled on each.
+ */
+final class Doubts {
+  private final Ruling ruling;
+  private final List<String> notes;
+  private final Map<String, String> reasons = new TreeMap<>();
+  private final Map<String, Intent> spared = new LinkedHashMap<>();
+
+  /** By subject: the generation that a spared erasure in a disk's tail would have ended. */
+  private final Map<String, Long> sparedFrom = new HashMap<>();
+
+  Doubts(Ruling ruling, List<String> notes) {
+    this.ruling = ruling;
+    this.notes = notes;
+  }
+
+  /** Doubts a disk's erasures beyond a position, and gives the position of the first spared one. */
+  OptionalLong tail(Image disk, long committed) {
+    OptionalLong first = OptionalLong.empty();
+    for (Act act : disk.view().acts(committed, disk.length() - committed)) {
+      String why =
+          "%s has %s's erasure of %s from %s, which Raft may have discarded"
+              .formatted(disk.name(), act.by(), act.subject(), Instant.ofEpochMilli(act.atMs()));
+      if (Generations.isTombstone(act.generation())
+          && spares(act.subject(), disk.intents(act.position() - 1, 1).get(0), why)) {
+        sparedFrom.merge(act.subject(), act.generation() - 1, Math::min);
+        first = first.isPresent() ? first : OptionalLong.of(act.position());
+      }
+    }
+    return first;
+  }
+
+  /** Doubts an erasure that another history's reopening may have followed. */
+  boolean spares(LastWords.Undone undone) {
+    String why = "one history erased %s and another reopened them, in an unknown order";
+    return spares(undone.subject(), undone.erasure(), why.formatted(undone.subject()));
+  }
+
+  private boolean spares(String subject, Intent asked, String why) {
+    reasons.put(subject, why);
+    boolean spare = ruling.spared().contains(subject);
+    if (spare) {
+      spared.put(subject, asked);
+    }
+    return spare;
+  }
+
+  /** Whether no copy's erasure of this generation may be repeated. */
+  boolean protects(String subject, long generation) {
+    return generation >= sparedFrom.getOrDefault(subject, Long.MAX_VALUE);
+  }
+
+  /** Refuses unless the ruling covers every doubt, and gives the spared erasures by subject. */
+  Map<String, Intent> settle() {
+    List<String> problems = new ArrayList<>();
+    for (String subject : Sets.difference(ruling.spared(), reasons.keySet())) {
+      problems.add(subject + " is named with --spare, but no erasure of theirs is in doubt");
+    }
+    Set<String> others = Sets.difference(reasons.keySet(), ruling.spared());
+    if (!others.isEmpty() && !ruling.eraseOthers()) {
+      others.forEach(subject -> problems.add(reasons.get(subject)));
+      problems.add(
+          "check your own records, name each subject whose rows must stay with --spare, and erase the others with --erase-doubtful");
+    }
+    RecoveryRefusedException.throwIfAny(problems);
+    reasons.forEach(
+        (subject, why) ->
+            notes.add(
+                "%s on the operator's word: %s."
+                    .formatted(spared.containsKey(subject) ? "Spared" : "Erased", why)));
+    return spared;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.cenotaph.authority.recovery;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.function.BinaryOperator.maxBy;
+
+import dev.cenotaph.authority.state.ControlView;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.core.Positions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Repeats what operators ordered for stores in histories that the state does not continue. A
+ * retirement in any of them stands. Of the pauses and of the limits, a store's latest stands.
+ */
+record SurvivingOrders(Image state, List<Image> forks, List<String> notes) {
+  private static final String BY = "recovery";
+
+  private record Target(String store, SweepControl.KindCase kind) {}
+
+  private record Order(SweepControl control, long atMs) {}
+
+  /** For once the state has every store and fence. */
+  void repeat() {
+    if (!forks.isEmpty()) {
+      retire();
+      steerSweeps();
+    }
+  }
+
+  private void retire() {
+    forks.stream()
+        .flatMap(fork -> fork.view().stores().stream())
+        .filter(store -> store.retired() != null)
+        .sorted(comparingLong(store -> requireNonNull(store.retired()).atMs()))
+        .forEach(this::retire);
+  }
+
+  private void retire(StoreStatus store) {
+    List<String> inService = state.view().storesInService();
+    if (inService.equals(List.of(store.name()))) {
+      notes.add(store.name() + " had been retired, and is not now, since it is the last store.");
+    } else if (inService.contains(store.name())) {
+      // It is dated now, because the other history may have renewed the store's leases since.
+      state.apply(
+          Change.newBuilder().setBy(requireNonNull(store.retired()).by()).setRetire(store.name()));
+      notes.add(store.name() + " had been retired, and is again.");
+    }
+  }
+
+  private void steerSweeps() {
+    Map<Target, Order> own = new HashMap<>();
+    read(state, own);
+    Map<Target, Order> latest = new HashMap<>(own);
+    forks.forEach(fork -> read(fork, latest));
+    latest.forEach(
+        (target, order) -> {
+          if (!order.equals(own.get(target))
+              && state.view().storesInService().contains(target.store)) {
+            // It keeps its time, so that it outranks no later order if the recovery is redone.
+            state.apply(
+                Change.newBuilder()
+                    .setBy(BY)
+                    .setAgreedAtMs(order.atMs)
+                    .setControl(Control.newBuilder().setSweeps(order.control)));
+            notes.add("A later order for %s's sweeps is in force again.".formatted(target.store));
+          }
+        });
+  }
+
+  /** Within one history the last event counts, whatever its clocks said. */
+  private static void read(Image image, Map<Target, Order> latest) {
+    ControlView controls = image.view().controls();
+    Map<Target, Order> last = new HashMap<>();
+    for (long after = 0; after < controls.saved().getEvents(); after += Chain.PAGE) {
+      for (Event event : controls.events(Positions.range(after + 1, after + Chain.PAGE))) {
+        control(event)
+            .ifPresent(
+                control ->
+                    last.put(
+                        new Target(event.getStore(), control.getKindCase()),
+                        new Order(control.build(), event.getAtMs())));
+      }
+    }
+    last.forEach((target, order) -> latest.merge(target, order, maxBy(comparingLong(Order::atMs))));
+  }
+
+  private static Optional<SweepControl.Builder> control(Event event) {
+    SweepControl.Builder control = SweepControl.newBuilder().setStore(event.getStore());
+    return switch (event.getType()) {
+      case "sweeps_paused" -> Optional.of(control.setPaused(true));
+      case "sweeps_resumed" -> Optional.of(control.setPaused(false));
+      case "sweeps_limited" -> {
+        String rate = event.getDetailsOrThrow("rows_per_s");
+        yield Optional.of(control.setRowsPerS(rate.equals("unlimited") ? 0 : Long.parseLong(rate)));
+      }
+      default -> Optional.empty();
+    };
+  }
+}

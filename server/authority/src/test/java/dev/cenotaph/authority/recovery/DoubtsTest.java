@@ -1,0 +1,110 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.recovery.Survivors.Result;
+import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recoveries from one disk of three, which ends in erasures that no store has. */
+class DoubtsTest {
+  private Timeline now;
+  private Survivors found;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    now = new Timeline(dir).erase("first");
+    found = new Survivors(dir).ofMembers(3);
+  }
+
+  @AfterEach
+  void close() {
+    found.close();
+    now.close();
+  }
+
+  @Test
+  void aDeposedLeadersErasureIsLeftOutThoughItsDiskAloneSurvives() throws IOException {
+    Timeline leader = now.deposed().erase("ann");
+
+    assertThatThrownBy(found.disk("a", leader).store("ledger-0", now)::recover)
+        .hasMessageContaining("a has ghost's erasure of ann")
+        .hasMessageContaining("--spare")
+        .hasMessageNotContaining("first");
+    Result result = found.disk("a", leader).ruling(false, "ann").recover();
+
+    assertThat(subjects(result)).containsExactly("first");
+    assertThat(result.state().view().acts(0, 9)).isEqualTo(now.view().acts(0, 9));
+    assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
+    control(result, Control.newBuilder().setConfirmHolds(true));
+    assertThat(subjects(result)).containsExactly("first");
+    control(result, Control.newBuilder().setLift(holds(result).activeOn("ann").get(0).getNumber()));
+    assertThat(subjects(result)).containsExactly("first", "ann");
+  }
+
+  @Test
+  void allElseInItsTailIsKept() throws IOException {
+    Timeline leader = now.deposed().erase("bo").erase("ann").hold("di").erase("cy");
+
+    assertThatThrownBy(found.disk("a", leader).store("ledger-0", now).ruling(false, "ann")::recover)
+        .hasMessageContainingAll("erasure of bo", "erasure of cy");
+    Result result = found.disk("a", leader).ruling(true, "ann").recover();
+
+    assertThat(subjects(result)).containsExactly("first", "bo", "cy");
+    assertThat(result.state().withoutRequester()).isZero();
+    assertThat(holds(result).activeOn("di")).hasSize(1);
+  }
+
+  @Test
+  void theErasureIsInDoubtWhenTheNextLeadersFenceOverrulesTheDisk() throws IOException {
+    Timeline leader = now.deposed().erase("ann").acknowledge();
+    found.store("ledger-0", now.erase("bo")).disk("a", leader);
+
+    assertThatThrownBy(() -> found.recover("a")).hasMessageContaining("erasure of ann");
+    Result result = found.disk("a", leader).ruling(false, "ann").recover("a");
+
+    assertThat(subjects(result)).containsExactly("first", "bo");
+  }
+
+  @Test
+  void aMistypedNameErasesNobody() throws IOException {
+    found.store("ledger-0", now).disk("a", now.erase("ann")).ruling(true, "anne");
+
+    assertThatThrownBy(found::recover).hasMessageContaining("anne is named with --spare");
+  }
+
+  @Test
+  void anErasureThatIsKnownToBeCommittedIsNotInDoubt() throws IOException {
+    found.store("ledger-0", now);
+    Timeline behind = now.copy();
+    now.erase("ann");
+
+    assertThat(subjects(found.disk("a", now).disk("b", behind).recover())).contains("ann");
+    assertThat(subjects(found.disk("a", now).backup(now).recover())).contains("ann");
+    assertThat(subjects(found.disk("a", now.copy().acknowledge()).recover())).contains("ann");
+    found.marks.add(now.mark());
+    assertThat(subjects(found.disk("a", now).recover())).contains("ann");
+  }
+
+  private static List<String> subjects(Result result) {
+    return result.state().view().acts(0, 9).stream().map(Act::subject).toList();
+  }
+
+  private static void control(Result result, Control.Builder control) {
+    result.state().apply(Change.newBuilder().setControl(control));
+  }
+
+  private static HoldBook holds(Result result) {
+    return result.state().view().controls().holds();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.recovery.Survivors.Result;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.protocol.v1.Directives;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SurvivingOrdersTest {
+  private Timeline now;
+  private Survivors found;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    now = new Timeline(dir);
+    for (String store : List.of("ledger", "notes")) {
+      now.apply(Change.newBuilder().setRegister(Register.newBuilder().setStore(store).setShards(1)));
+    }
+    found = new Survivors(dir);
+  }
+
+  @AfterEach
+  void close() {
+    found.close();
+    now.close();
+  }
+
+  @Test
+  void aRestoreThatIsRedoneTakesTheNewerBackupsPauseLimitAndRetirement() throws IOException {
+    Result first = found.backup(now.copy()).recover();
+    order(now, ledger().setPaused(true));
+    order(now, ledger().setRowsPerS(70));
+    now.apply(Change.newBuilder().setRetire("notes"));
+
+    Result second = found.disk("a", first).backup(now).recover();
+
+    assertThat(directives(second).getPaused()).isTrue();
+    assertThat(directives(second).getRowsPerS()).isEqualTo(70);
+    assertThat(second.state().view().storesInService()).containsExactly("ledger");
+
+    order(now, ledger().setPaused(false));
+    order(now, ledger().setRowsPerS(0));
+    Result third = found.disk("a", second).backup(now).recover();
+
+    assertThat(directives(third).getPaused()).isFalse();
+    assertThat(directives(third).getRowsPerS()).isZero();
+  }
+
+  @Test
+  void anotherHistorysEarlierOrderDoesNotReturn() throws IOException {
+    Timeline lost = order(now.copy(), ledger().setPaused(true));
+    order(now.recover(), ledger().setPaused(false));
+
+    assertThat(directives(found.disk("a", now).backup(lost).recover()).getPaused()).isFalse();
+  }
+
+  @Test
+  void theLastStoreStaysInService() throws IOException {
+    Timeline lost = now.copy().apply(Change.newBuilder().setRetire("notes"));
+    now.recover().apply(Change.newBuilder().setRetire("ledger"));
+
+    Result result = found.disk("a", now).backup(lost).recover();
+
+    assertThat(result.state().view().storesInService()).containsExactly("notes");
+    assertThat(result.notes()).anyMatch(note -> note.contains("the last store"));
+  }
+
+  private static SweepControl.Builder ledger() {
+    return SweepControl.newBuilder().setStore("ledger");
+  }
+
+  private static Timeline order(Timeline history, SweepControl.Builder order) {
+    return history.control(Control.newBuilder().setSweeps(order));
+  }
+
+  private static Directives directives(Result result) {
+    return result.state().view().directives("ledger-0");
+  }
+}
