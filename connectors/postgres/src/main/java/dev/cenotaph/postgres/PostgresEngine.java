@@ -24,8 +24,8 @@ import java.util.function.Supplier;
 final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
   /**
    * A fence's position is its place in the log, unless a recovery has reordered the log. Rows and
-   * keys are dated by these positions, so the fences that are here keep theirs and the others follow
-   * them. The log has them all, so both end at the same position once it is installed.
+   * keys are dated by these positions, so the fences that are here keep theirs and the others
+   * follow them. The log has them all, so both end at the same position once it is installed.
    */
   private static final String ADD_FENCES =
       """
@@ -213,7 +213,8 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
         added.stream().map(Fence::getSubject).toArray(String[]::new),
         added.stream().mapToLong(Fence::getGeneration).toArray());
     if (after < held) {
-      end = Math.max(end, sql.number("SELECT greatest(?, max(position)) FROM cenotaph.fence", held));
+      end =
+          Math.max(end, sql.number("SELECT greatest(?, max(position)) FROM cenotaph.fence", held));
     }
     sql.run(SET_HEAD, end, end == through.getPosition(), through.getHash().toByteArray());
     if (added.stream().anyMatch(fence -> !Generations.isTombstone(fence.getGeneration()))) {

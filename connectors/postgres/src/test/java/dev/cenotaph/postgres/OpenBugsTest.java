@@ -5,8 +5,6 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
-import dev.cenotaph.protocol.v1.Fence;
-import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,17 +63,5 @@ class OpenBugsTest extends AttachedBank {
     List<String> left = server.sql("SELECT body FROM reviews");
 
     expectedToFail("known-2", () -> assertThat(left).isEmpty());
-  }
-
-  @Test
-  void fencesCanBeInstalledAgainInAnotherOrder() throws Exception {
-    fence("zoe", 2);
-    Fence ann = Fence.newBuilder().setSubject("ann").setGeneration(2).build();
-    IOException clash =
-        catchIOException(
-            () ->
-                store.engine().install(List.of(ann), LogHead.newBuilder().setPosition(1).build()));
-
-    expectedToFail("recovery-limits", () -> assertThat(clash).isNull());
   }
 }

@@ -49,7 +49,11 @@ class AuthorityRecoveryTest extends RecoveryFixture {
     wipeAuthority();
     var order =
         new AuthorityRecovery.Order(
-            cluster.tokens.operator(), null, new TreeSet<>(List.of(COPY)), new TreeSet<>(), Ruling.NONE);
+            cluster.tokens.operator(),
+            null,
+            new TreeSet<>(List.of(COPY)),
+            new TreeSet<>(),
+            Ruling.NONE);
     try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
       recovery.prepare();
       recovery.commit();

@@ -64,7 +64,11 @@ public final class AuthorityRecovery implements Closeable {
    * @param overruled nodes, or "backup", whose fence logs are not to be followed
    */
   public record Order(
-      String token, @Nullable Path backup, SortedSet<String> lost, SortedSet<String> overruled, Ruling ruling) {}
+      String token,
+      @Nullable Path backup,
+      SortedSet<String> lost,
+      SortedSet<String> overruled,
+      Ruling ruling) {}
 
   private record Prepared(
       RecoveryPeers.Survey survey, Image state, Image audit, LogPosition position) {}
@@ -97,7 +101,11 @@ public final class AuthorityRecovery implements Closeable {
     int members = config.cluster().authority().size();
     Rebuild rebuild =
         new Rebuild(
-            new Histories(images.all(), survey.stores(), marks, members), mirrors, order.overruled, order.ruling, images::addEmpty);
+            new Histories(images.all(), survey.stores(), marks, members),
+            mirrors,
+            order.overruled,
+            order.ruling,
+            images::addEmpty);
     SurvivingTokens survivingTokens =
         new SurvivingTokens(config, rebuild.standing(), survey.stores());
     List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
@@ -114,8 +122,7 @@ public final class AuthorityRecovery implements Closeable {
 
     Image state = rebuild.state();
     registerForgotten(state, stores, by);
-    Chain longest =
-        rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
+    Chain longest = rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     Image audit = rebuild.mergeAuditTrails();

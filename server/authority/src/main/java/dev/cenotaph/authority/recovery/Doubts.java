@@ -55,7 +55,8 @@ final class Doubts {
     return spares(undone.subject(), undone.erasure(), why.formatted(undone.subject()));
   }
 
-  private boolean spares(String subject, Intent asked, String why) {
+  /** Doubts an erasure, and tells whether the operator has spared its subject. */
+  boolean spares(String subject, Intent asked, String why) {
     reasons.put(subject, why);
     boolean spare = ruling.spared().contains(subject);
     if (spare) {

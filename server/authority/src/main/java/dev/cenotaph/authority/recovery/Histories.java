@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * @param witnessed their marks. Stores are given only what was committed.
  * @param members how many nodes the authority has
  */
-record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> witnessed, int members) {
+record Histories(
+    List<Image> images, List<? extends Chain> stores, List<Mark> witnessed, int members) {
   Histories with(List<Image> more) {
     return new Histories(
         Stream.concat(images.stream(), more.stream()).toList(), stores, witnessed, members);
@@ -106,6 +107,10 @@ record Histories(List<Image> images, List<? extends Chain> stores, List<Mark> wi
     long last = controls.saved().getMark().getNumber();
     return controls.holds().rollback().isPresent()
         || witnessed.stream().anyMatch(m -> m.getNumber() <= last && !controls.remembers(m));
+  }
+
+  boolean allMarked() {
+    return witnessed.stream().filter(mark -> mark.getNumber() != 0).count() >= stores.size();
   }
 
   /** Whether nothing shows that an image has every command that was committed. */

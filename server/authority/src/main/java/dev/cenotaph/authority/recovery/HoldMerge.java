@@ -84,11 +84,16 @@ final class HoldMerge {
   /** Whether this generation of a subject is spared, or under a hold in force in any history. */
   boolean protects(String subject, long generation) {
     return !Generations.isTombstone(generation)
-        && (doubts.protects(subject, generation) || inForce.get(subject).stream()
-            .anyMatch(
-                hold ->
-                    hold.generation == generation
-                        || (hold.generation < generation && endedIn(hold).isEmpty())));
+        && (doubts.protects(subject, generation)
+            || inForce.get(subject).stream()
+                .anyMatch(
+                    hold ->
+                        hold.generation == generation
+                            || (hold.generation < generation && endedIn(hold).isEmpty())));
+  }
+
+  boolean inForceIn(Image image, String subject) {
+    return inForce.get(subject).stream().anyMatch(hold -> hold.in.equals(image));
   }
 
   /**
@@ -233,7 +238,7 @@ final class HoldMerge {
       String subject = request.getSubject();
       boolean own = each.in.equals(state);
       Optional<Long> started = overtaken(subject, each.generation);
-      Optional<HeldRequest> withdrawn = withdrawn(request);
+      Optional<HeldRequest> withdrawn = withdrawn(request, each.in);
       if (own ? started.isPresent() : !known.add(Identity.of(request))) {
         continue;
       }
@@ -257,13 +262,24 @@ final class HoldMerge {
     return found;
   }
 
-  /** The request as cancelled, if any history cancelled it, or a later one for its subject. */
-  private Optional<HeldRequest> withdrawn(HeldRequest request) {
+  /**
+   * The request as cancelled, if any history cancelled it, or a later one for its subject. A
+   * cancellation that its own history has came first, whatever the clocks said.
+   */
+  private Optional<HeldRequest> withdrawn(HeldRequest request, Image in) {
+    HoldBook book = book(in);
+    Set<Identity> earlier =
+        book.requestsOf(request.getSubject()).stream()
+            .mapToObj(number -> book.request(number).orElseThrow())
+            .filter(old -> old.getCancelledAtMs() != 0)
+            .map(Identity::of)
+            .collect(toSet());
     return cancelled.get(request.getSubject()).stream()
         .filter(
             old ->
                 Identity.of(old).equals(Identity.of(request))
-                    || old.getCancelledAtMs() > request.getAtMs())
+                    || (old.getCancelledAtMs() > request.getAtMs()
+                        && !earlier.contains(Identity.of(old))))
         .findFirst()
         .map(
             old ->

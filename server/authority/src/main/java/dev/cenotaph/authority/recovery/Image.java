@@ -23,6 +23,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Requester;
@@ -37,6 +38,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The authority's whole state according to one disk or backup, in a working copy. */
@@ -223,13 +226,18 @@ final class Image implements Chain, Closeable {
 
   /** Audits the events in an image's state that had not reached any surviving audit log. */
   void takeEvents(Image other) {
-    ControlView controls = other.view().controls();
-    for (long after = 0; after < controls.saved().getEvents(); after += PAGE) {
-      controls.events(Positions.range(after + 1, after + PAGE)).stream()
-          .map(Action::of)
-          .filter(action -> !trail().notes().has(action))
-          .forEach(this::record);
-    }
+    events(other.view())
+        .map(Action::of)
+        .filter(action -> !trail().notes().has(action))
+        .forEach(this::record);
+  }
+
+  /** Oldest first. */
+  static Stream<Event> events(View view) {
+    ControlView controls = view.controls();
+    return LongStream.iterate(0, after -> after < controls.saved().getEvents(), n -> n + PAGE)
+        .boxed()
+        .flatMap(after -> controls.events(Positions.range(after + 1, after + PAGE)).stream());
   }
 
   boolean isBackup() {

@@ -3,7 +3,6 @@ package dev.cenotaph.authority.recovery;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Streams;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.protocol.Generations;
@@ -12,8 +11,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Finds the subjects whom one history left erased while another erased and reopened them. The
@@ -101,43 +98,8 @@ final class LastWords {
     return undone;
   }
 
-  /**
-   * The erasures that a recovered authority made itself, and that a store's reopening now follows.
-   * A store that the recovery missed can have the same erasure from before it.
-   *
-   * @param own the length of the state's log before anything was added to it
-   * @param whole whether the state is known to have all its era's commands, so that none reopened
-   *     them
-   */
-  List<Undone> reopenedByStores(long own, boolean whole) {
-    Map<String, Undone> undone = new TreeMap<>();
-    if (state.era() == 0 || !current.contains(state)) {
-      return List.of();
-    }
-    state.forEachPage(
-        own,
-        (page, after) -> {
-          List<Intent> intents = state.intents(after, page.size());
-          for (int i = 0; i < page.size(); i++) {
-            String subject = page.get(i).getSubject();
-            if (!Generations.isTombstone(page.get(i).getGeneration())
-                && Merge.isUnknown(intents.get(i))
-                && !words.containsKey(subject)
-                && !state.view().subject(subject).getErased()) {
-              erasureInThisEra(subject, own)
-                  .ifPresent(erasure -> undone.put(subject, new Undone(subject, erasure, whole)));
-            }
-          }
-        });
-    return List.copyOf(undone.values());
-  }
-
-  private Optional<Intent> erasureInThisEra(String subject, long own) {
-    return Streams.findLast(
-            state.view().history(subject).stream().filter(act -> act.position() <= own))
-        .filter(act -> Generations.isTombstone(act.generation()))
-        .filter(act -> act.position() > state.view().recoveredAt())
-        .map(act -> state.intents(act.position() - 1, 1).get(0));
+  boolean judges(String subject) {
+    return words.containsKey(subject);
   }
 
   /** Stores keep no times. What only they hold is older than the last authority's own commands. */

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
 /** Brings an image's fence log up to all that the other copies hold. */
@@ -125,7 +126,7 @@ final class Merge {
    * @return by subject, the erasures that were left out because of a hold
    */
   static Map<String, Intent> reach(
-      Image image, Mirrored store, HoldMerge holds, List<String> notes) {
+      Image image, Mirrored store, BiPredicate<String, Long> held, List<String> notes) {
     long end = store.mirrored().getPosition();
     if (end == 0 || (end <= image.length() && image.headAt(end).equals(store.mirrored()))) {
       return Map.of();
@@ -136,7 +137,7 @@ final class Merge {
     for (MirrorPage.Entry entry : ahead(image, store)) {
       String subject = entry.getSubject();
       long here = image.view().subject(subject).getGeneration();
-      if (LongStream.range(here, entry.getGeneration()).anyMatch(g -> holds.protects(subject, g))) {
+      if (LongStream.range(here, entry.getGeneration()).anyMatch(g -> held.test(subject, g))) {
         deferred.put(subject, unknown());
       } else {
         LongStream.range(here + 1, entry.getGeneration())

@@ -46,7 +46,12 @@ final class Rebuild {
   private final List<Image> forks;
 
   /** {@code empty} gives an image with nothing in it, for when no other may be followed. */
-  Rebuild(Histories found, List<? extends Mirrored> mirrors, Set<String> overruled, Ruling ruling, Supplier<Image> empty) {
+  Rebuild(
+      Histories found,
+      List<? extends Mirrored> mirrors,
+      Set<String> overruled,
+      Ruling ruling,
+      Supplier<Image> empty) {
     this.mirrors = mirrors;
     this.overruled = overruled;
     doubts = new Doubts(ruling, notes);
@@ -109,10 +114,10 @@ final class Rebuild {
         histories.stores().stream().filter(this::followed).mapToLong(Chain::length).max().orElse(0);
     RecoveryRefusedException.throwIfAny(holds.disputes(followed, delivered));
 
-    long own = state.length();
-    boolean whole = !histories.mayBeBehind(state);
+    LateReopenings late = new LateReopenings(state, histories);
     Merge.extend(state, longest);
     followed.forEach(image -> Merge.takeRequesters(state, image));
+    late.fromLogs(histories.stores());
     Map<String, Intent> deferred = new LinkedHashMap<>();
     // The images come first, since they know who asked.
     List<Chain> others = copies.stream().filter(copy -> !followed(copy)).toList();
@@ -120,10 +125,16 @@ final class Rebuild {
     Maps.toMap(others, state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
     words.undone().forEach(undone -> redo(undone, holds, deferred));
+    late.skip();
     for (Mirrored mirror : mirrors) {
-      deferred.putAll(Merge.reach(state, mirror, holds, notes));
+      deferred.putAll(
+          Merge.reach(
+              state, mirror, (subject, here) -> keptOut(holds, mirror, subject, here), notes));
+      late.from(mirror);
     }
-    words.reopenedByStores(own, whole).forEach(undone -> redo(undone, holds, deferred));
+    late.undone().stream()
+        .filter(undone -> !words.judges(undone.subject()))
+        .forEach(undone -> redo(undone, holds, deferred));
     Map<String, Intent> spared = doubts.settle();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
@@ -136,11 +147,22 @@ final class Rebuild {
     return longest;
   }
 
+  /**
+   * Whether a hold keeps an external store's tombstone out of the log, which leaves that store
+   * closed. The tombstone ends a hold that only older sources have, as any store's does.
+   */
+  private boolean keptOut(HoldMerge holds, Mirrored mirror, String subject, long generation) {
+    if (!holds.protects(subject, generation)) {
+      return false;
+    }
+    boolean held = histories.current().stream().anyMatch(disk -> holds.inForceIn(disk, subject));
+    String why = "%s's store has erased %s, who is held, and is closed until they are erased";
+    return doubts.protects(subject, generation)
+        || (held && doubts.spares(subject, Merge.unknown(), why.formatted(mirror.name(), subject)));
+  }
+
   /** Erases again, or leaves that to the end of a hold or to the operator. */
-  private void redo(
-      LastWords.Undone undone,
-      HoldMerge holds,
-      Map<String, Intent> deferred) {
+  private void redo(LastWords.Undone undone, HoldMerge holds, Map<String, Intent> deferred) {
     String subject = undone.subject();
     if (holds.protects(subject, state.view().subject(subject).getGeneration())) {
       deferred.putIfAbsent(subject, undone.erasure());
@@ -192,7 +214,9 @@ final class Rebuild {
             last ->
                 notes.add(
                     "The chain of checkpoints that reached number %d, with the hash %s, ends there. No later export extends it."
-                        .formatted(last.getNumber(), HexFormat.of().formatHex(last.getHash().toByteArray()))));
+                        .formatted(
+                            last.getNumber(),
+                            HexFormat.of().formatHex(last.getHash().toByteArray()))));
     for (Image other : histories.images()) {
       if (!other.equals(audit)) {
         audit.takeAuditTrail(other, followed(other));

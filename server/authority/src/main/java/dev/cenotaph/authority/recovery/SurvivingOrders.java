@@ -4,13 +4,11 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.BinaryOperator.maxBy;
 
-import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SweepControl;
-import dev.cenotaph.core.Positions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,11 @@ record SurvivingOrders(Image state, List<Image> forks, List<String> notes) {
 
   private record Target(String store, SweepControl.KindCase kind) {}
 
-  private record Order(SweepControl control, long atMs) {}
+  private record Order(SweepControl control, long atMs) {
+    Target target() {
+      return new Target(control.getStore(), control.getKindCase());
+    }
+  }
 
   /** For once the state has every store and fence. */
   void repeat() {
@@ -77,18 +79,10 @@ record SurvivingOrders(Image state, List<Image> forks, List<String> notes) {
 
   /** Within one history the last event counts, whatever its clocks said. */
   private static void read(Image image, Map<Target, Order> latest) {
-    ControlView controls = image.view().controls();
     Map<Target, Order> last = new HashMap<>();
-    for (long after = 0; after < controls.saved().getEvents(); after += Chain.PAGE) {
-      for (Event event : controls.events(Positions.range(after + 1, after + Chain.PAGE))) {
-        control(event)
-            .ifPresent(
-                control ->
-                    last.put(
-                        new Target(event.getStore(), control.getKindCase()),
-                        new Order(control.build(), event.getAtMs())));
-      }
-    }
+    Image.events(image.view())
+        .flatMap(event -> control(event).map(c -> new Order(c.build(), event.getAtMs())).stream())
+        .forEach(order -> last.put(order.target(), order));
     last.forEach((target, order) -> latest.merge(target, order, maxBy(comparingLong(Order::atMs))));
   }
 

@@ -305,15 +305,39 @@ class RebuildTest {
   void anExternalStoresErasureOfAHeldSubjectWaitsForTheHold() throws IOException {
     found.mirrors.add(new Database(now.copy().erase("ann").erase("bo").view()));
 
-    Result result = found.disk("a", now.hold("ann")).recover();
+    assertThatThrownBy(found.disk("a", now.hold("ann"))::recover)
+        .hasMessageContaining("bank-0's store has erased ann, who is held");
+    Result result = found.disk("a", now).ruling(false, "ann").recover();
 
     assertThat(result.state().view().subject("bo").getErased()).isTrue();
     assertThat(result.state().view().subject("ann").getErased()).isFalse();
     assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
   }
 
+  @Test
+  void itEndsAHoldThatOnlyABackupHas() throws IOException {
+    Timeline old = now.hold("ann").copy();
+    found.mirrors.add(new Database(now.lift("ann").erase("ann").view()));
+
+    Result result = found.backup(old).recover();
+
+    assertThat(result.state().head()).isEqualTo(now.view().head());
+    assertThat(holds(result).activeOn("ann")).isEmpty();
+  }
+
+  @Test
+  void aCancellationOnAFastClockEndsNoLaterRequest() throws IOException {
+    now.hold("ann").erase("ann");
+    now.apply(
+        Change.newBuilder().setAgreedAtMs(120_000).setControl(Control.newBuilder().setCancel(1)));
+
+    Result result = found.disk("a", now.erase("ann")).recover();
+
+    assertThat(holds(result).numbers().waiting()).isEqualTo(Positions.of(2));
+  }
+
   /** It lists one subject on each page. */
-  private record Database(View view) implements Mirrored {
+  record Database(View view) implements Mirrored {
     @Override
     public String name() {
       return "bank-0";

@@ -24,7 +24,8 @@ class SurvivingOrdersTest {
   void open(@TempDir Path dir) {
     now = new Timeline(dir);
     for (String store : List.of("ledger", "notes")) {
-      now.apply(Change.newBuilder().setRegister(Register.newBuilder().setStore(store).setShards(1)));
+      now.apply(
+          Change.newBuilder().setRegister(Register.newBuilder().setStore(store).setShards(1)));
     }
     found = new Survivors(dir);
   }

@@ -75,7 +75,12 @@ final class Survivors implements AutoCloseable {
     List<Image> sources = List.copyOf(images);
     images.clear();
     Rebuild rebuild =
-        new Rebuild(new Histories(sources, stores, marks, members), mirrors, Set.of(overruled), ruling, this::empty);
+        new Rebuild(
+            new Histories(sources, stores, marks, members),
+            mirrors,
+            Set.of(overruled),
+            ruling,
+            this::empty);
     era += 1L << 40;
     rebuild.merge(Recover.newBuilder().setRevision(era), "olga");
     return new Result(rebuild.state(), rebuild.mergeAuditTrails(), rebuild.notes(), era);

@@ -89,7 +89,10 @@ final class Timeline implements AutoCloseable {
 
   /** Begins a new era, as a recovery that found nothing more would. */
   Timeline recover() {
-    apply(Change.newBuilder().setBy("olga").setRecover(Recover.newBuilder().setRevision(1L << 30)));
+    apply(
+        Change.newBuilder()
+            .setBy("olga")
+            .setRecover(Recover.newBuilder().setRevision(view.revision() + (1L << 30))));
     return control(Control.newBuilder().setConfirmHolds(true));
   }
 
@@ -106,7 +109,18 @@ final class Timeline implements AutoCloseable {
   }
 
   Timeline erase(String subject) {
-    Change.Builder change = Change.newBuilder().setSeenRevision(view().revision());
+    return erase(subject, Change.newBuilder());
+  }
+
+  /** The subject is erased already, so the call makes no fence. */
+  Timeline eraseAgain(String subject) {
+    Change.Builder change = Change.newBuilder();
+    change.getCallBuilder().setId("call " + clock.get());
+    return erase(subject, change);
+  }
+
+  private Timeline erase(String subject, Change.Builder change) {
+    change.setSeenRevision(view().revision());
     change
         .getEraseBuilder()
         .addSubjectsBuilder()

@@ -44,7 +44,12 @@ public class RecoverCommand extends NodeCommand {
     LocalCluster cluster = withNodeStopped();
     NodeConfig config = cluster.layout().config(node);
     var order =
-        new AuthorityRecovery.Order(token(clusterFile()), backup, options.lost, options.overruled, new Ruling(options.spared, options.eraseDoubtful));
+        new AuthorityRecovery.Order(
+            token(clusterFile()),
+            backup,
+            options.lost,
+            options.overruled,
+            new Ruling(options.spared, options.eraseDoubtful));
     try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
       Report report = recovery.prepare();
       remarks().println(report.summary());

@@ -1,0 +1,89 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.recovery.RebuildTest.Database;
+import dev.cenotaph.authority.state.v1.Control;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store returns with a reopening of ann, whom the authority has erased. */
+class LateReopeningsTest {
+  private Timeline now;
+  private Survivors found;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    now = new Timeline(dir).erase("first");
+    found = new Survivors(dir);
+  }
+
+  @AfterEach
+  void close() {
+    found.close();
+    now.close();
+  }
+
+  @Test
+  void anErasureThatWasAskedForAgainStands() throws IOException {
+    returns(now.erase("ann").copy().reopen("ann"), now.recover().eraseAgain("ann"));
+
+    assertThat(generationAfter(found.disk("a", now))).isEqualTo(4);
+  }
+
+  @Test
+  void oneFromBeforeAnotherRecoveryIsInDoubt() throws IOException {
+    returns(now.copy().erase("ann").reopen("ann"), now.recover().erase("ann").recover());
+
+    assertInDoubt(found.disk("a", now));
+  }
+
+  @Test
+  void soIsOneThatABackupHas() throws IOException {
+    returns(now.copy().erase("ann").reopen("ann"), now.recover().erase("ann"));
+
+    assertInDoubt(found.backup(now));
+  }
+
+  @Test
+  void soIsOneOnDisksThatAnOperatorVouchedFor() throws IOException {
+    found.store("ledger-0", now.copy().erase("ann").reopen("ann"));
+    now.control(Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true)).erase("ann");
+
+    assertInDoubt(found.disk("a", now));
+  }
+
+  @Test
+  void anExternalStoreThatMayContinueTheDisksErasesNobodyUnasked() throws IOException {
+    now.recover().erase("ann");
+    found.mirrors.add(new Database(now.copy().reopen("ann").view()));
+
+    assertInDoubt(found.store("ledger-0", now).disk("a", now));
+  }
+
+  @Test
+  void aDiskThatContinuesABackupKeepsItsReopening() throws IOException {
+    found.backup(now.recover().erase("ann").copy()).disk("a", now.reopen("ann"));
+
+    assertThat(generationAfter(found.store("ledger-0", now))).isEqualTo(3);
+  }
+
+  /** The store keeps its fences, and takes the recovered authority's mark. */
+  private void returns(Timeline lost, Timeline recovered) {
+    found.stores.add(lost.store("ledger-0"));
+    found.marks.add(recovered.mark());
+  }
+
+  private static long generationAfter(Survivors sources) {
+    return sources.recover().state().view().subject("ann").getGeneration();
+  }
+
+  private static void assertInDoubt(Survivors sources) {
+    assertThatThrownBy(sources::recover).hasMessageContaining("erased ann and another reopened");
+  }
+}
