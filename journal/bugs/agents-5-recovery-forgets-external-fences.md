@@ -18,7 +18,7 @@ store's own copy, and a mismatch with it was only logged.
 
 Between incarnations the agent reads its files itself (`AgentFences`). It reports where the store's fences end, and if the merged log
 lacks that head, the recovery lists them and brings each subject to its generation. PostgreSQL keeps positions, so its fences get their
-old ids. Redis does not, so theirs may change. The erasure of a subject whom another source holds becomes a request that waits.
+old ids. Redis does not, so theirs may change. For a subject whom another source holds, see [ops3-4](ops3-3-and-4-recovery-and-holds.md).
 
 A store with a fence that the authority lacks is `diverged`. It opens once the authority has every one of them, in whatever order.
 
@@ -30,6 +30,3 @@ cases in `RebuildTest`.
 ## Cost
 
 `MirroredEngine` has an optional method more. A recovery takes at most 5 million fences from one store.
-
-If the authority gave a lost position to another erasure, PostgreSQL's tombstones are still recovered, but by the code the database
-cannot install the log, since its rows are stamped with positions. It stays closed until it is detached and attached again. That case was not run.

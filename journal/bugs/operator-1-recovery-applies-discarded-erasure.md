@@ -22,7 +22,7 @@ or an audited event. A recovered state remembers the last term of each earlier e
 If a history still erased somebody whom another holds, and no store has that fence, the recovery refuses and names both. With
 `--overrule` the erasure becomes a request that waits for the hold.
 
-A deposed leader's disk that is the only survivor cannot be judged. Its last erasures are applied, since they may have been acknowledged.
+A deposed leader's disk that is the only survivor cannot be judged, so [the operator is asked](recovery-limits.md).
 
 ## Test
 

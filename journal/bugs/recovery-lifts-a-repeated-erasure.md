@@ -1,8 +1,8 @@
-# A second recovery lifted an erasure that was made after the first
+# A second recovery lifted an erasure that was made after the first (also ops3-1 and ops3-2)
 
 ## Found by
 
-An independent tester who tried to break the fixes of recovery.
+Two independent testers, each of whom tried to break the previous fix.
 
 ## How it showed
 
@@ -17,20 +17,28 @@ searched for erasures that a reopening would undo, and external stores were merg
 
 ## Fix
 
-After every source is merged, the recovery looks at each reopening that only a store had. If it follows a tombstone that the
-recovered authority made itself, the subject is erased again, provided that the stores' marks show the state to be whole. If they do
-not, the reopening may be a true later one that the disks have lost, so the subject is held with a waiting request, and a note asks
-the operator.
+`LateReopenings` judges each reopening that another source adds after one of the state's own tombstones. It stands if nobody has asked
+for the erasure since the state can first have lost anything, or if a node that has the reopening had confirmed the tombstone, since
+a node that is ahead confirms nothing. The subject is erased again if that was asked for after the last recovery, the marks show the
+disks to be whole, and the source cannot be continuing them. In every other case the recovery is refused until the operator rules, so
+nothing is served on a guess.
 
 ## Test
 
-`RebuildTest.aMissedStoresReopeningLiftsNoErasureThatFollowedTheRecovery`, `norDoesOneThatOnlyAnExternalStoreHas` and
-`itDoesFollowAnErasureFromBeforeTheRecovery`.
+`LateReopeningsTest`, and in `RebuildTest` `aMissedStoresReopeningLiftsNoErasureThatFollowedTheRecovery`,
+`norDoesOneThatOnlyAnExternalStoreHas`, `itDoesFollowAnErasureFromBeforeTheRecovery` and `theOperatorDecidesIfNothingShowsWhichCameLater`.
 
 ## Cost
 
-In the doubtful case her rows are served until the operator lifts the hold.
+In the doubtful cases the authority stays down until the command is run again with `--spare` or `--erase-doubtful`.
 
 ## What failed
 
-Always erasing again, as the tester proposed, would destroy a returned customer's rows when disks had been put back.
+Always erasing again would destroy a returned customer's rows when disks had been put back.
+
+The first fix held the subject in the doubtful case, which served her rows until the lift. It looked only at tombstones made since the
+last recovery, on the current disks, and so missed a repeated request, a further recovery, a restore, and disks that were put back
+(ops3-1). It also took the marks of other stores as proof against Redis, which keeps none, and erased a returned customer (ops3-2).
+
+A store's mark does not tell which history its fences are from. By the code, a store that returns takes the recovered authority's mark
+even while it is diverged.

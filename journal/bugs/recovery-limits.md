@@ -1,4 +1,4 @@
-# What a recovery still gets wrong (open)
+# A recovery applied a lone disk's discarded erasures, closed PostgreSQL, and lost pauses
 
 ## Found by
 
@@ -6,28 +6,41 @@ The developer of the new recovery, by reading, and two independent testers.
 
 ## How it showed
 
-- After `--overrule`, a PostgreSQL store cannot take the reordered fences. It fails on `fence_pkey`, and stays closed until it is detached and attached again. A tester showed this twice.
-- If a deposed leader's disk is the only one that survives, its last erasures are applied, though Raft may have discarded them.
-- Pauses and retirements come from the latest source alone. A tester saw a pause lost. The runbook says to repeat them.
+1. If a deposed leader's disk was the only one that survived, its last erasures were applied, though Raft may have discarded them.
+2. After `--overrule`, or once a restored authority had reused a position, PostgreSQL failed on `fence_pkey` and stayed closed.
+3. A pause that only the newer of two backups had was lost. Limits and retirements came from one source too.
+4. Only one chain of audit checkpoints goes on.
 
 ## Cause
 
-A fence's position is the key of PostgreSQL's table, and other tables hold it too. Nothing on one disk shows that a later leader
-replaced its tail, and leaving the tail out could lose an acknowledged erasure. Pauses and retirements are not merged.
+1. Nothing on one disk shows that a later leader replaced its tail.
+2. A fence's position was both its place in the log and the key of PostgreSQL's table.
+3. They were not merged.
+4. A checkpoint signs the log's first lines, and two histories have different lines there.
 
 ## Fix
 
-None. There was no time to renumber the table or to merge the controls.
+1. With less than a majority of the disks, an erasure counts as committed if a snapshot, a store's log or mark, an external store's
+   head or a recorded acknowledgement shows it. `Doubts` refuses the recovery over any other until the operator gives `--spare` or
+   `--erase-doubtful`. For a spared one the disk is replayed up to that command, and the rest is merged as a fork's is.
+2. The fences that the database has keep their positions, and the others follow them. Both orders end at the log's length.
+3. `SurvivingOrders` repeats every source's retirements, and each store's latest pause and limit.
+4. No log can extend both chains, so this cannot be fixed. The recovery's notes and its audit event now give the number and hash of
+   the checkpoint at which the other chain ends.
 
 ## Test
 
-`OpenBugsTest.fencesCanBeInstalledAgainInAnotherOrder` and `RebuildTest.aDeposedLeadersErasureIsLeftOutThoughItsDiskAloneSurvives`
-are expected to fail. The lost pause has no test.
+`DoubtsTest`, `ReorderedFencesTest`, `SurvivingOrdersTest` and `RebuildTest.aChainOfCheckpointsThatCannotGoOnIsNamed`.
 
 ## Cost
 
-None.
+A recovery may need a second run with the operator's ruling, and one more working copy. Each install of fences in PostgreSQL takes two
+more statements. Neither was timed.
+
+A pause that only the running stores know of is still lost. By reading, a database whose fences were reordered, and from whose fence
+table someone then deletes the newest rows, can still clash on a position.
 
 ## What failed
 
-Nothing was built.
+Both were rejected on paper. Holding the subject of a doubtful erasure unasked would serve her if it had been acknowledged.
+Renumbering PostgreSQL's fences would put a new erasure before rows that are stamped with the old positions, so that they would outlive it.
