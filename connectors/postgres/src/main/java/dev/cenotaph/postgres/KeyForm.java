@@ -80,9 +80,7 @@ record KeyForm(String kind, List<Link.Pair> pairs, List<String> foldings) {
 
   /** The row's key as an array of texts, from which {@link #columns} gives it back. */
   String texts(String row) {
-    return "ARRAY["
-        + Quote.list(pairs, pair -> pair.type().cast(pair.own().in(row)) + "::text COLLATE \"C\"")
-        + "]";
+    return "ARRAY[" + Quote.list(pairs, pair -> pair.type().text(pair.own().in(row))) + "]";
   }
 
   /** A select list with such an array's values, named as the link's own columns. */

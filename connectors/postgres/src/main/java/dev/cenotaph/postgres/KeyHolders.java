@@ -212,7 +212,7 @@ final class KeyHolders {
   private String noteFormer(Link.Via link, String from, String row, String leaves) {
     return """
         INSERT INTO cenotaph.former SELECT DISTINCT %s, c.subject, c.generation, %s, %s,
-            (SELECT coalesce(max(position), 0) FROM cenotaph.fence)
+            (SELECT coalesce(cenotaph_private.newest('position', NULL)::bigint, 0))
           FROM %s LATERAL (SELECT %s) k, LATERAL (%s) c
           WHERE %s AND c.standing AND %s ON CONFLICT (hash, subject, generation)
           DO UPDATE SET n = excluded.n, position = excluded.position, left_by = excluded.left_by, left_at = excluded.left_at"""
@@ -264,6 +264,7 @@ final class KeyHolders {
   /**
    * A function that says whether a live subject has the key in a row that nobody is changing. Two
    * holders who leave at once would otherwise each leave it to the other. The error ends the lock.
+   * In doubt it says no, as for an old snapshot or a renamed table, since readers look again.
    */
   private String isHeld(Link.Via link) {
     return keyFunction(
@@ -271,13 +272,15 @@ final class KeyHolders {
         link,
         """
         BEGIN
-          IF NOT EXISTS (SELECT FROM (SELECT %s) k, %s t WHERE %s AND %s FOR SHARE OF t SKIP LOCKED) THEN
+          IF NOT cenotaph.sees_all() THEN
+            RETURN false;
+          ELSIF NOT EXISTS (SELECT FROM (SELECT %s) k, %s t WHERE %s AND %s FOR SHARE OF t SKIP LOCKED) THEN
             RETURN false;
           END IF;
           RAISE no_data_found;
         EXCEPTION WHEN no_data_found THEN
           RETURN true;
-        WHEN serialization_failure THEN
+        WHEN serialization_failure OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
           RETURN false;
         END"""
             .formatted(

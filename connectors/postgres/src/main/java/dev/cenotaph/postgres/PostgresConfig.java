@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
@@ -52,6 +53,13 @@ public record PostgresConfig(
       checkArgument(
           name != null && subject.size() + via.size() > 0,
           "a table needs a name, and a subject or a via");
+    }
+
+    /** The same with other names for its own table and those that it joins. */
+    Listed naming(UnaryOperator<String> names) {
+      List<Via> joins =
+          via.stream().map(each -> new Via(names.apply(each.table()), each.on())).toList();
+      return new Listed(names.apply(name), subject, joins, anonymize, keep, generationColumn);
     }
 
     /** A table with one subject column, whose erased rows are deleted. */

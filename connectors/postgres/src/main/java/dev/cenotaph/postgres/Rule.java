@@ -51,6 +51,11 @@ record Rule(
         listed, generations, identity, false, false, false, Map.of(), List.of(), Map.of());
   }
 
+  Rule withListed(PostgresConfig.Listed other) {
+    return new Rule(
+        other, generations, identity, stamped, nulledByKey, loose, types, kinds, renamed);
+  }
+
   Rule withLooseRows(boolean canArise, boolean hasColumn) {
     return new Rule(
         listed, generations, identity, stamped, canArise, hasColumn, types, kinds, renamed);

@@ -51,8 +51,28 @@ final class RuleChoice {
   /** The ids up to {@code lastId} are taken, by earlier tables or by their recorded keys. */
   RuleChoice(Sql sql, List<Schema.Entry> earlier, int lastId) {
     this.sql = sql;
-    this.earlier = earlier;
+    this.earlier = underPresentNames(earlier);
     this.lastId = lastId;
+  }
+
+  /** A join to a table that has been renamed is still the same join. */
+  private static List<Schema.Entry> underPresentNames(List<Schema.Entry> entries) {
+    Map<String, String> names = new HashMap<>();
+    entries.stream()
+        .filter(entry -> !entry.isGone())
+        .forEach(entry -> names.put(entry.rule().listed().name(), entry.name()));
+    return entries.stream()
+        .map(
+            entry ->
+                new Schema.Entry(
+                    entry.id(),
+                    entry.oid(),
+                    entry.name(),
+                    entry
+                        .rule()
+                        .withListed(
+                            entry.rule().listed().naming(name -> names.getOrDefault(name, name)))))
+        .toList();
   }
 
   Schema schema(List<PostgresConfig.Listed> tables) throws SQLException {
@@ -152,18 +172,11 @@ final class RuleChoice {
     Schema.Entry was = earlier(found.oid, found.name);
     Map<String, Column> columns =
         Schema.columns(sql, new long[] {found.oid}).getOrDefault(found.oid, Map.of());
-    List<PostgresConfig.Via> via = new ArrayList<>();
+    Map<String, String> names = new HashMap<>(Map.of(table.name(), found.name));
     for (PostgresConfig.Via each : table.via()) {
-      via.add(new PostgresConfig.Via(describe(each.table()).name, each.on()));
+      names.put(each.table(), describe(each.table()).name);
     }
-    PostgresConfig.Listed listed =
-        new PostgresConfig.Listed(
-            found.name,
-            table.subject(),
-            via,
-            table.anonymize(),
-            table.keep(),
-            table.generationColumn());
+    PostgresConfig.Listed listed = table.naming(name -> names.getOrDefault(name, name));
 
     // Rows' generations are either in a column or filed apart, and cannot move between the two.
     boolean withColumns =

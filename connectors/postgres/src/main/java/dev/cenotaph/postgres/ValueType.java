@@ -89,6 +89,12 @@ record ValueType(String name, String schema, String blindCollation) {
             isText() && !collation.isEmpty() ? " COLLATE " + collation : "");
   }
 
+  /** A text that any session reads back as the same value, whatever its DateStyle. */
+  String text(String value) {
+    return "(%s) COLLATE \"C\""
+        .formatted(isTime() ? "to_jsonb(" + cast(value) + ") #>> '{}'" : cast(value) + "::text");
+  }
+
   /** A text that is the same for equal values and no others, whatever the session's settings. */
   String canonical(String value) {
     String typed = cast(value);

@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,11 +123,13 @@ class FormerHoldersTest extends AttachedBank {
     assertThat(server.sql("SELECT subject FROM cenotaph.former WHERE kind <> 'padding'")).isEmpty();
   }
 
-  @Test
-  void butItIsIfTheOtherHolderHadBeenErasedBefore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void butItIsIfTheOtherHolderHadBeenErasedBefore(String level) throws Exception {
     sql(app, "INSERT INTO people VALUES ('kim', 'a@x')");
+    sql(app, "BEGIN ISOLATION LEVEL " + level + "; SELECT 1");
     fence("kim", 2);
-    sql(app, PAT_LEAVES);
+    sql(app, PAT_LEAVES + "; COMMIT");
     sweep("kim", 100);
 
     assertThat(sql(app, LETTERS)).containsExactly("of pat");
@@ -192,6 +195,45 @@ class FormerHoldersTest extends AttachedBank {
     assertThat(store.verifier().survey().getFaultsList()).hasSize(sameValues ? 0 : 1);
     erase("pat");
     assertThat(server.sql(LETTERS)).hasSize(sameValues ? 0 : 1);
+  }
+
+  @Test
+  void aKeyWithADateMeansTheSameWhateverTheAppsDateStyle() throws Exception {
+    add(
+        """
+        CREATE TABLE visits (who text, day date); CREATE TABLE clicks (day date);
+        INSERT INTO visits VALUES ('pat', '2020-01-02'); INSERT INTO clicks VALUES ('2020-01-02')""",
+        """
+        {"name": "public.visits", "subject": "who"},
+        {"name": "public.clicks", "via": {"table": "public.visits", "on": {"day": "day"}}}""");
+    // The driver insists on ISO between statements.
+    sql(
+        app,
+        "DO $$ BEGIN SET LOCAL DateStyle = 'SQL, DMY'; DELETE FROM visits; SET LOCAL DateStyle = 'ISO, MDY'; END $$");
+
+    erase("pat");
+
+    assertThat(server.sql("TABLE clicks")).isEmpty();
+  }
+
+  @Test
+  void renamingTheParentStopsNoDeleteAndPutsNoRowInDoubt() throws Exception {
+    fence("kim", 2);
+    fence("kim", 3);
+    sql(
+        app,
+        "INSERT INTO people VALUES ('kim', 'k@x', 3); INSERT INTO letters VALUES ('k@x', 'of kim')");
+    server.sql("ALTER TABLE people RENAME TO persons");
+
+    sql(app, "DELETE FROM persons WHERE id = 'pat'");
+    List<PostgresConfig.Listed> tables =
+        config.tables().stream()
+            .map(table -> table.naming(name -> name.replace("people", "persons")))
+            .toList();
+    config = new PostgresConfig(config.url(), tables, config.impersonal(), null, true);
+    add("", "");
+
+    assertThat(sql(app, LETTERS)).containsExactlyInAnyOrder("of pat", "of kim");
   }
 
   @Test
