@@ -3,8 +3,10 @@ package dev.cenotaph.authority.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 import static java.util.function.BinaryOperator.maxBy;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Salvage;
@@ -53,9 +55,35 @@ final class SurvivingTokens {
     issued = images.stream().flatMap(image -> tokenList(image).getTokensList().stream()).toList();
     heard = new ArrayList<>(issued);
     heard.addAll(SavedTokens.load(config).tokenList().getTokensList());
+    revoked = new HashSet<>();
+    heard.stream().filter(t -> t.getRevokedIn() != 0).forEach(t -> revoked.add(t.getSha256()));
+    revoked.addAll(believedRevocations(stores));
     stores.forEach(store -> heard.addAll(store.status().getTokenList().getTokensList()));
-    revoked =
-        heard.stream().filter(t -> t.getRevokedIn() != 0).map(Token::getSha256).collect(toSet());
+  }
+
+  /** A revocation that a state with a key lacks came later, and so has a seal. */
+  private Set<String> believedRevocations(List<StoreCopy> copies) {
+    List<Seals> keys =
+        images.stream().map(image -> image.view().controls().seals()).filter(Seals::exist).toList();
+    Set<String> stores = new HashSet<>();
+    SetMultimap<String, String> claimants = HashMultimap.create();
+    Set<String> believed = new HashSet<>();
+    for (StoreCopy copy : copies) {
+      String store = StoreSpec.storeOfNode(copy.name());
+      stores.add(store);
+      for (Token token : copy.status().getTokenList().getTokensList()) {
+        if (token.getRevokedIn() != 0) {
+          claimants.put(token.getSha256(), store);
+          if (keys.isEmpty() || keys.stream().anyMatch(key -> key.revoked(token))) {
+            believed.add(token.getSha256());
+          }
+        }
+      }
+    }
+    claimants.keySet().stream()
+        .filter(token -> Seals.outvoted(claimants.get(token).size(), stores.size()))
+        .forEach(believed::add);
+    return believed;
   }
 
   /** The nodes of the stores that joined the running cluster, each of which brought a token. */

@@ -84,7 +84,25 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
     }
     requireOwnStore(caller.name(), batch.getStore());
     requireOwnStore(batch.getNode(), batch.getStore());
+    if (!batch.getNode().equals(caller.name())) {
+      requireRegistered(batch.getStore(), batch.getNode());
+    }
     Replies.send(recorder.apply(batch).thenApply(done -> RecordReply.getDefaultInstance()), reply);
+  }
+
+  /** This member may only be behind. A denied batch stays in its spool, and is sent again. */
+  private void requireRegistered(String store, String peer) {
+    boolean registered =
+        node.operations()
+            .controls()
+            .peek(view -> view.hasHad(store, peer))
+            .orElseThrow(
+                () -> Status.UNAVAILABLE.withDescription("Not caught up").asRuntimeException());
+    if (!registered) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("The registry has no node " + peer + ", so no other speaks for it")
+          .asRuntimeException();
+    }
   }
 
   private static void requireShards(int shards) {

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
@@ -115,9 +116,11 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
     if (!watcher.revoked.isEmpty() && state.getRecoveredIn() != 0) {
       // A node's reported revocations are trusted only after a recovery, and only for a token that
       // exists.
+      Seals seals = new Seals(state.getSealKey());
       Set<String> lost =
           watcher.revoked.stream()
               .filter(token -> token.getRevokedIn() < state.getRecoveredIn())
+              .filter(token -> !state.getRecoveredWithKey() || seals.revoked(token))
               .map(Token::getSha256)
               .collect(Collectors.toSet());
       Grants.merge(configured, tokenList).stream()

@@ -56,6 +56,7 @@ public final class AuthorityNode {
           disclosure.refresh();
           barriers.announce();
           witnesses.begin(access);
+          new RetiredLeases(loops.changes, replica, access).watch();
         });
   }
 

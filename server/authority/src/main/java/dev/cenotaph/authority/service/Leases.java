@@ -29,11 +29,8 @@ final class Leases {
   /** The authority waits longer than a lease, in case the holder's clock runs slow. */
   private static final double DRIFT_ALLOWANCE = 1.12;
 
-  private static final long MAX_LENGTH_MS =
+  static final long MAX_LENGTH_MS =
       new Lease(Lease.MAX_SECONDS, Lease.Use.OUTAGE).length().toMillis();
-
-  /** A store that was retired this long before the node started has no lease left. */
-  private static final long LONG_RETIRED_MS = 2 * MAX_LENGTH_MS;
 
   /** Answers that showed the log at {@code position} may be trusted until {@code endsAt}. */
   private record Grant(long position, long endsAt) {}
@@ -71,7 +68,6 @@ final class Leases {
 
   private final Loop loop;
   private final long startedAt;
-  private final long startedAtMs;
   private final Map<HolderName, Holder> holders = new ConcurrentHashMap<>();
 
   /** Since this node started: the position that each copy has in all its processes. */
@@ -82,7 +78,6 @@ final class Leases {
   Leases(Loop loop) {
     this.loop = loop;
     startedAt = loop.nanos();
-    startedAtMs = loop.epochMillis();
   }
 
   static void checkLength(int leaseMs) {
@@ -167,7 +162,7 @@ final class Leases {
     return view.longestLeasesMs().entrySet().stream()
         .filter(lease -> loop.nanos() - startedAt < wait(lease.getValue()))
         .map(Map.Entry::getKey)
-        .filter(copy -> !view.retiredBefore(copy, startedAtMs - LONG_RETIRED_MS))
+        .filter(copy -> !view.leasesEnded(copy))
         .map(copy -> new Running(copy, reportedByAll.getOrDefault(copy, 0L)));
   }
 

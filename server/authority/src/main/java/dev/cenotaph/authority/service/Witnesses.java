@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the store nodes remember this history, and judges what they remember. Each command has a
  * {@link Mark}, and each node keeps the newest that it has been given. A mark that the history
- * lacks proves that the authority's disks were put back.
+ * lacks proves that the authority's disks were put back, unless {@link Credence} finds it made up.
  *
  * <p>An operator's change is acknowledged once a majority of the store nodes have synced its mark.
  * Nodes that are down are not waited for, and get the mark when they return. All other marks reach
@@ -62,6 +62,7 @@ public final class Witnesses {
   private final Loop loop;
   private final Replica replica;
   private final Clearance clearance;
+  private final Credence credence;
   private final Presence presence;
   private final String clusterId;
   private final long challenge;
@@ -78,6 +79,7 @@ public final class Witnesses {
     this.replica = replica;
     this.clearance = clearance;
     this.clusterId = clusterId;
+    credence = new Credence(loop, replica);
     challenge = (Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos()) | 1;
     settleSoon = Replica.coalesced(loop, this::settle);
   }
@@ -129,15 +131,16 @@ public final class Witnesses {
     presence.attested(request);
     Mark mark = request.getMark();
     if (replica.read(now -> now.controls().remembers(mark)).orElse(false)) {
-      return remembered(request);
+      return remembered(request, ready);
     }
     // The node may only be ahead of this member.
     return ready
         .read(latest -> latest.controls().remembers(mark))
-        .thenComposeAsync(known -> known ? remembered(request) : forgotten(request, ready), loop);
+        .thenComposeAsync(
+            known -> known ? remembered(request, ready) : forgotten(request, ready), loop);
   }
 
-  private CompletableFuture<AttestReply> remembered(Attestation request) {
+  private CompletableFuture<AttestReply> remembered(Attestation request, Access ready) {
     Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node());
     Call call = new Call(request.getMark(), new CompletableFuture<>());
     node.open.values().removeIf(old -> old.reply.isDone());
@@ -149,6 +152,7 @@ public final class Witnesses {
     node.silentAt = loop.nanos() + SILENCE.toNanos();
     if (request.getChallenge() == challenge) {
       clearance.vouchedBy(request.getNode());
+      credence.agrees(CopyId.of(request), ready);
       loop.schedule(POLL, () -> answer(call));
     } else {
       answer(call);
@@ -160,7 +164,14 @@ public final class Witnesses {
   private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
     nodes.remove(request.getNode());
     AttestReply reply = AttestReply.newBuilder().setChallenge(challenge).setForgotten(true).build();
-    if (replica.read(view -> view.controls().holds().rollback().isPresent()).orElse(false)) {
+    boolean news =
+        replica
+            .read(
+                view ->
+                    view.controls().holds().rollback().isEmpty()
+                        && credence.believes(CopyId.of(request), request.getMark(), view))
+            .orElse(false);
+    if (!news) {
       return CompletableFuture.completedFuture(reply);
     }
     LOG.error(
@@ -181,7 +192,7 @@ public final class Witnesses {
   }
 
   private Optional<Mark> newest() {
-    return replica.read(view -> view.controls().saved().getMark());
+    return replica.read(view -> view.controls().seals().sealed(view.controls().saved().getMark()));
   }
 
   private CompletableFuture<Void> awaitOnLoop(long mark) {

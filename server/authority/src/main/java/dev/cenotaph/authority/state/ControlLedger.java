@@ -21,6 +21,7 @@ import dev.cenotaph.protocol.v1.PositionSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -43,6 +44,14 @@ final class ControlLedger {
       LongSupplier revise,
       BiFunction<WriteOff, Intent, Outcome.Builder> writeOff) {}
 
+  /** These are no operator's decisions, and leave the revision as it is. */
+  private static final Set<Control.KindCase> BOOKKEEPING =
+      Set.of(
+          Control.KindCase.AUDITED,
+          Control.KindCase.DELIVERED,
+          Control.KindCase.ENROL,
+          Control.KindCase.LEASES_ENDED);
+
   private final Host host;
   private final ControlRecords records;
   private final Events events;
@@ -56,6 +65,8 @@ final class ControlLedger {
   private long reopenings;
   private long recoveredIn;
   private Mark mark;
+  private Seals seals;
+  private boolean recoveredWithKey;
 
   /** The cached view, or null after a change. A change that writes an event need not clear it. */
   private @Nullable ControlView view;
@@ -74,6 +85,8 @@ final class ControlLedger {
     reopenings = saved.getReopenings();
     recoveredIn = saved.getRecoveredIn();
     mark = saved.getMark();
+    seals = new Seals(saved.getSealKey());
+    recoveredWithKey = saved.getRecoveredWithKey();
   }
 
   HoldLedger holds() {
@@ -110,6 +123,8 @@ final class ControlLedger {
               .setRecoveredIn(recoveredIn)
               .putAllLastTerms(lastTerms)
               .setMark(mark)
+              .setSealKey(seals.key())
+              .setRecoveredWithKey(recoveredWithKey)
               .build();
       view = new ControlView(records, holds.book(), rest);
     }
@@ -175,6 +190,7 @@ final class ControlLedger {
     long revision = recover.getRevision();
     lastTerms.put(recoveredIn, recover.getLastTerm());
     recoveredIn = revision;
+    recoveredWithKey = seals.exist();
     mark = Mark.newBuilder().setNumber(revision).build();
     tokens.leap(revision);
     holds.recovered(revision);
@@ -203,8 +219,7 @@ final class ControlLedger {
 
   private Outcome.Builder dispatch(Control control, Registry registry, Intent intent) {
     Control.KindCase kind = control.getKindCase();
-    boolean progress = kind == Control.KindCase.AUDITED || kind == Control.KindCase.DELIVERED;
-    long revision = progress ? 0 : host.revise.getAsLong();
+    long revision = BOOKKEEPING.contains(kind) ? 0 : host.revise.getAsLong();
     return switch (kind) {
       case PLACE -> holds.place(control.getPlace(), control.getMaxHolds(), intent);
       case LIFT -> holds.lift(control.getLift(), intent);
@@ -223,10 +238,19 @@ final class ControlLedger {
         yield Outcome.newBuilder();
       }
       case CREATE_TOKEN -> tokens.create(control.getCreateToken(), intent, revision);
-      case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision);
+      case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, seals);
       case SWEEPS ->
           new SweepOrders(host.orders, events).apply(control.getSweeps(), registry, intent);
       case WRITE_OFF -> host.writeOff.apply(control.getWriteOff(), intent);
+      case ENROL -> {
+        seals = seals.exist() ? seals : new Seals(control.getEnrol().getSealKey());
+        records.stamp(ControlView.ENROLLED + control.getEnrol().getCopy(), 1);
+        yield Outcome.newBuilder();
+      }
+      case LEASES_ENDED -> {
+        records.stamp(ControlView.LEASES_ENDED + control.getLeasesEnded(), 1);
+        yield Outcome.newBuilder();
+      }
       case AUDITED -> {
         audited = Math.max(audited, control.getAudited());
         yield Outcome.newBuilder();

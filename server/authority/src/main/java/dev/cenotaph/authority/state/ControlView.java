@@ -9,6 +9,9 @@ import java.util.List;
 
 /** The holds, tokens, alerts, events and deliveries of one {@link View}. */
 public final class ControlView {
+  static final String ENROLLED = "enrolled ";
+  static final String LEASES_ENDED = "leases ended ";
+
   private final ControlRecords records;
   private final HoldBook holds;
   private final SavedControls saved;
@@ -45,8 +48,22 @@ public final class ControlView {
 
   /** Whether this history, in any era, has the very command that made a mark. */
   public boolean applied(Mark mark) {
-    return mark.equals(saved.getMark())
+    return mark.toBuilder().clearSeal().build().equals(saved.getMark())
         || (mark.getNumber() <= saved.getMark().getNumber() && records.has(mark));
+  }
+
+  public Seals seals() {
+    return new Seals(saved.getSealKey());
+  }
+
+  /** Whether any true mark of this copy's that the history lacks must have a seal. */
+  public boolean enrolled(CopyId copy) {
+    return seals().exist() && records.stampOf(ENROLLED + copy.name()) != 0;
+  }
+
+  /** Whether a store was retired, and a leader has since seen its leases run out. */
+  public boolean leasesEnded(String store) {
+    return records.stampOf(LEASES_ENDED + store) != 0;
   }
 
   public Deliveries deliveries(String endpoint) {

@@ -70,7 +70,7 @@ final class TokenLedger {
   }
 
   /** Revoking a token again changes nothing. */
-  Outcome.Builder revoke(TokenChange change, Intent intent, long revision) {
+  Outcome.Builder revoke(TokenChange change, Intent intent, long revision, Seals seals) {
     List<Token> live = known(change).filter(token -> token.getRevokedIn() == 0).toList();
     Token named = change.getToken();
     Token token =
@@ -90,7 +90,8 @@ final class TokenLedger {
         token.toBuilder()
             .setRevokedBy(intent.getBy())
             .setRevokedAtMs(intent.getAtMs())
-            .setRevokedIn(revision);
+            .setRevokedIn(revision)
+            .setRevocationSeal(seals.ofRevoking(token));
     int index = tokenList.getTokensList().indexOf(token);
     TokenList.Builder next = tokenList.toBuilder().setVersion(revision);
     tokenList = (index < 0 ? next.addTokens(revoked) : next.setTokens(index, revoked)).build();

@@ -305,12 +305,27 @@ public final class View {
     return known != null && known.hasRetired();
   }
 
-  /** Whether the store of a copy, by its name, was retired before a time. */
-  public boolean retiredBefore(String copy, long epochMs) {
-    Registration known = completion.registry().store(Registry.storeOf(copy));
+  /** Whether a copy, by its name, is of a retired store whose leases have run out. */
+  public boolean leasesEnded(String copy) {
+    String store = Registry.storeOf(copy);
+    return isRetired(store) && controls().leasesEnded(store);
+  }
+
+  /** Whether a node is registered for a store, which may since have been retired. */
+  public boolean hasHad(String store, String node) {
+    Registration known = completion.registry().store(store);
     return known != null
-        && known.hasRetired()
-        && known.getRetired().getIntent().getAtMs() < epochMs;
+        && status(known).nodes().stream().anyMatch(copy -> copy.name().equals(node));
+  }
+
+  /** The retired stores that may still hold a lease. */
+  public List<String> retiredHolders() {
+    return longestLeasesMs().keySet().stream()
+        .map(Registry::storeOf)
+        .distinct()
+        .filter(store -> isRetired(store) && !controls().leasesEnded(store))
+        .sorted()
+        .toList();
   }
 
   /** The nodes, in service and not written off, that have ever started. */

@@ -3,7 +3,9 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -108,6 +110,26 @@ class SurvivingTokensTest {
     assertThat(state.view().controls().saved().getTokenList().getTokensList())
         .map(Token::getName)
         .containsExactly("dpo");
+  }
+
+  @Test
+  void oneStoresRevocationCountsOnlyWithItsSeal() throws IOException {
+    history.control(
+        Control.newBuilder().setEnrol(Enrolment.newBuilder().setSealKey(Seals.newKey())));
+    List.of("dpo", "leaver", "third").forEach(this::create);
+    List<Image> images = found.backup(history).images;
+    history.control(
+        Control.newBuilder().setRevokeToken(TokenChange.newBuilder().setToken(operator("leaver"))));
+    Token real = history.view().controls().saved().getTokenList().getTokens(1);
+    Token madeUp = real.toBuilder().setSha256(operator("dpo").getSha256()).build();
+    StoreCopy silent =
+        new StoreCopy("notes-0", new Uncalled(), FenceCopyReply.getDefaultInstance());
+
+    SurvivingTokens tokens =
+        new SurvivingTokens(config, images, List.of(storeWith(real, madeUp).get(0), silent));
+
+    assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
+    assertThatThrownBy(() -> tokens.operator("leaver's")).hasMessageContaining("operator's token");
   }
 
   private void create(String name) {

@@ -47,6 +47,7 @@ class GrpcTest extends AuthorityFixture {
         List.of(
             Grant.of("search-0", Role.NODE, "search-0"),
             Grant.of("ledger-0", Role.WRITER, "ledger-0"),
+            Grant.of("ledger-1", Role.NODE, "ledger-1"),
             Grant.of("auditor", Role.AUDITOR, "auditor"));
     NodeSpec self = new NodeSpec("authority-0", null, 0, "", "127.0.0.1:0", List.of(), "", "");
     ClusterMap map = new ClusterMap(MAP.id(), MAP.stores(), List.of(self));
@@ -84,15 +85,24 @@ class GrpcTest extends AuthorityFixture {
 
   @Test
   void aNodeShipsTheRefusalsOfItsOwnStoresNodesAndNothingElseOfTheirs() throws Exception {
-    var stub = as("search-0");
-    RefusalBatch peers = RefusalBatch.newBuilder().setNode("search-1").setStore("search").build();
+    var stub = as("ledger-1");
+    RefusalBatch peers = RefusalBatch.newBuilder().setNode("ledger-0").setStore("ledger").build();
     stub.record(peers);
 
-    assertDenied(() -> stub.record(peers.toBuilder().setNode("ledger-0").build()));
+    assertDenied(() -> stub.record(peers.toBuilder().setNode("search-0").build()));
     assertDenied(
-        () -> stub.record(peers.toBuilder().setNode("ledger-0").setStore("ledger").build()));
+        () -> stub.record(peers.toBuilder().setNode("search-0").setStore("search").build()));
     assertDenied(
         () -> stub.record(peers.toBuilder().addActions(NodeAction.getDefaultInstance()).build()));
+  }
+
+  @Test
+  void aNodeCannotShipRefusalsOfANodeThatItsStoreDoesNotHave() {
+    RefusalBatch madeUp = RefusalBatch.newBuilder().setNode("search-7").setStore("search").build();
+
+    assertThatThrownBy(() -> as("search-0").record(madeUp))
+        .hasMessageStartingWith("PERMISSION_DENIED")
+        .hasMessageContaining("search-7");
   }
 
   @Test

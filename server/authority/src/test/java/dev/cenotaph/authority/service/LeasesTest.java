@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
@@ -134,7 +133,7 @@ class LeasesTest extends AuthorityFixture {
 
     CompletableFuture<?> call = request("a");
 
-    KnownBug.expectedToFail("authority-2", () -> assertThat(call).isNotDone());
+    assertThat(call).isNotDone();
   }
 
   @Test

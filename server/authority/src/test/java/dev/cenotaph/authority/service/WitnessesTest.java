@@ -3,6 +3,8 @@ package dev.cenotaph.authority.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.core.KnownBug;
@@ -11,15 +13,18 @@ import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Mark;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the authority makes of the marks that store nodes show it. */
 class WitnessesTest extends AuthorityFixture {
   private static final List<String> NODES = List.of("ledger-0", "ledger-1", "search-0");
   private static final Mark NONE = Mark.getDefaultInstance();
+  private static final Mark MADE_UP = Mark.newBuilder().setNumber(1000).setId(7).build();
 
   @Test
   void aHoldWaitsForAMajorityOfTheStoreNodesAndAnErasureForNone() {
@@ -81,12 +86,50 @@ class WitnessesTest extends AuthorityFixture {
 
   @Test
   void aMarkThatNoAuthorityIssuedStopsNoErasure() {
-    greet("ledger-0", Mark.newBuilder().setNumber(1000).setId(7).build());
+    Mark real = enrol();
 
-    CompletableFuture<?> erasure = settled(authority.erase(List.of(change("bo", 0)), "ann"));
+    for (Mark madeUp : List.of(MADE_UP, real.toBuilder().setNumber(1000).build())) {
+      assertThat(greet("ledger-0", madeUp).getForgotten()).isTrue();
+      assertThat(greet("ledger-1", madeUp).getForgotten()).isTrue();
+    }
+
+    assertThat(erasure()).isCompleted();
+  }
+
+  @Test
+  void norDoesOneFromANodeThatHasNeverBeenInTouch() {
+    greet("ledger-0", MADE_UP);
+
+    CompletableFuture<?> erasure = erasure();
 
     assertThat(erasure).isDone();
     KnownBug.expectedToFail("known-25", () -> assertThat(erasure).isCompleted());
+  }
+
+  @Test
+  void oneNodeWithATrueMarkStillExposesOldDisks(@TempDir Path folder) {
+    enrol();
+    List<ByteString> snapshot = List.copyOf(cluster.committed);
+    settled(hold());
+    Mark lost = greet("search-0", NONE).getNewest();
+    putBack(snapshot, folder);
+    enrol();
+    assertThat(erasure()).isCompleted();
+
+    greet("search-0", lost);
+
+    assertThatThrownBy(() -> answer(erasure())).hasMessageContaining("cenotaph recover");
+  }
+
+  @Test
+  void mostStoresAreBelievedUnderAKeyThatTheDisksLack() {
+    enrol();
+    Mark foreign = new Seals(Seals.newKey()).sealed(MADE_UP);
+
+    greet("ledger-0", foreign);
+    greet("search-0", foreign);
+
+    assertThatThrownBy(() -> answer(erasure())).hasMessageContaining("cenotaph recover");
   }
 
   @Test
@@ -104,6 +147,24 @@ class WitnessesTest extends AuthorityFixture {
             .answer(barrier.setFrom(incarnation("search-0", 1)).build())
             .orElseThrow();
     assertThat(reply.getFencesList()).isEmpty();
+  }
+
+  /** Has every node call as a running one does, and gives the newest mark. */
+  private Mark enrol() {
+    NODES.forEach(node -> attest(node, NONE, greet(node, NONE).getChallenge()));
+    return greet("ledger-0", NONE).getNewest();
+  }
+
+  private void putBack(List<ByteString> snapshot, Path folder) {
+    cluster.close();
+    cluster = new MemoryCluster(MAP, 3, loop, folder);
+    snapshot.forEach(cluster::commit);
+    authority = node(0).operations();
+    loop.pass(Duration.ofSeconds(1));
+  }
+
+  private CompletableFuture<?> erasure() {
+    return settled(authority.erase(List.of(change("bo", 0)), "ann"));
   }
 
   private CompletableFuture<?> hold() {
