@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.protocol.Json;
 import java.security.GeneralSecurityException;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -28,14 +32,19 @@ public final class KeyRing {
   private static final String BEGIN = "-----BEGIN PUBLIC KEY-----";
   private static final String END = "-----END PUBLIC KEY-----";
   private static final String REPLACED = "Replaced at ";
+  private static final String SIGNED_ONLY = "Signed only:";
+  private static final int DIGEST_DIGITS = 32;
   private static final Pattern BLOCK =
-      Pattern.compile("(?:" + REPLACED + "(\\S+)\\s+)?" + BEGIN + "([^-]*)" + END);
+      Pattern.compile(
+          "(?:%s([0-9a-f\\s]*))?(?:%s(\\S+)\\s+)?%s([^-]*)%s"
+              .formatted(SIGNED_ONLY, REPLACED, BEGIN, END));
 
   /** For a certificate that was being made during a rotation, or by a node whose clock is ahead. */
   private static final Duration GRACE = Duration.ofMinutes(5);
 
   private final Map<String, PublicKey> byId = new LinkedHashMap<>();
   private final Map<String, Instant> replacedAt;
+  private final Map<String, Set<String>> signedOnly = new HashMap<>();
 
   /** The keys are in the X.509 encoding. */
   public KeyRing(List<byte[]> keys) {
@@ -44,7 +53,16 @@ public final class KeyRing {
 
   /** {@code replacedAt} says, by their ids, when some of the keys ceased to sign. */
   public KeyRing(List<byte[]> keys, Map<String, Instant> replacedAt) {
+    this(keys, replacedAt, Map.of());
+  }
+
+  /**
+   * {@code signedOnly} has, for some keys, the digest of each certificate and export they signed.
+   */
+  public KeyRing(
+      List<byte[]> keys, Map<String, Instant> replacedAt, Map<String, List<String>> signedOnly) {
     this.replacedAt = Map.copyOf(replacedAt);
+    signedOnly.forEach((id, digests) -> this.signedOnly.put(id, ImmutableSet.copyOf(digests)));
     try {
       KeyFactory factory = KeyFactory.getInstance(Signer.ALGORITHM);
       for (byte[] key : keys) {
@@ -58,15 +76,21 @@ public final class KeyRing {
   public static KeyRing fromPem(String pem) {
     List<byte[]> keys = new ArrayList<>();
     Map<String, Instant> replacedAt = new HashMap<>();
+    Map<String, List<String>> signedOnly = new HashMap<>();
     for (MatchResult block : BLOCK.matcher(pem).results().toList()) {
-      byte[] key = Base64.getMimeDecoder().decode(block.group(2));
+      byte[] key = Base64.getMimeDecoder().decode(block.group(3));
       keys.add(key);
       if (block.group(1) != null) {
-        replacedAt.put(idOf(key), time(block.group(1)));
+        signedOnly.put(
+            idOf(key),
+            Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(block.group(1)));
+      }
+      if (block.group(2) != null) {
+        replacedAt.put(idOf(key), time(block.group(2)));
       }
     }
     checkArgument(!keys.isEmpty(), "The key file has no \"%s\" block", BEGIN);
-    return new KeyRing(keys, replacedAt);
+    return new KeyRing(keys, replacedAt, signedOnly);
   }
 
   /** SHA-256 of a key's X.509 encoding, in hex. */
@@ -74,11 +98,24 @@ public final class KeyRing {
     return Hashing.sha256().hashBytes(publicKey).toString();
   }
 
+  /** The start of the SHA-256 of a signed document's canonical form, in hex. */
+  public static String digest(JsonNode document) {
+    return Hashing.sha256()
+        .hashBytes(Canonical.of(document))
+        .toString()
+        .substring(0, DIGEST_DIGITS);
+  }
+
   /** One block for each key, in the order given. */
   public String toPem() {
     StringBuilder pem = new StringBuilder();
     byId.forEach(
         (id, key) -> {
+          Set<String> digests = signedOnly.get(id);
+          if (digests != null) {
+            pem.append(SIGNED_ONLY + "\n");
+            digests.forEach(digest -> pem.append(digest).append('\n'));
+          }
           if (replacedAt.containsKey(id)) {
             pem.append(REPLACED + replacedAt.get(id) + "\n");
           }
@@ -109,7 +146,12 @@ public final class KeyRing {
           document.get("format"));
       checkArgument(isSigned(document.deepCopy()), "it was changed after it was signed");
       Instant replaced = replacedAt.get(document.path("key_id").asText());
-      if (replaced != null && type.equals(DocumentType.CERTIFICATE.type)) {
+      Set<String> listed = signedOnly.get(document.path("key_id").asText());
+      if (listed != null && !type.equals(DocumentType.CHECKPOINT.type)) {
+        checkArgument(
+            listed.contains(digest(document)),
+            "its key was replaced, and the cluster has no record of issuing it; fetch it again");
+      } else if (replaced != null && type.equals(DocumentType.CERTIFICATE.type)) {
         checkArgument(
             !time(document.path("issued_at").asText()).isAfter(replaced.plus(GRACE)),
             "it is dated after %s, when its key was replaced; fetch the certificate again",

@@ -10,7 +10,6 @@ import dev.cenotaph.client.ClientOptions;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;

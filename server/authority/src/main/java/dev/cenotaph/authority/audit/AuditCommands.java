@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * batches of refusals.
  */
 final class AuditCommands {
-  private static final byte FORMAT = 1;
+  private static final byte FORMAT = 2;
   private static final byte REFUSALS = 'r';
   private static final byte NOTE = 'n';
 
@@ -38,8 +38,8 @@ final class AuditCommands {
   static void decode(
       ByteString command, Consumer<List<RefusalBatch>> refusals, Consumer<Note> notes) {
     checkState(
-        command.byteAt(0) == FORMAT,
-        "This release reads audit commands of format %s, not %s",
+        command.byteAt(0) >= 1 && command.byteAt(0) <= FORMAT,
+        "This release reads audit commands of formats 1 to %s, not %s",
         FORMAT,
         command.byteAt(0));
     InputStream input = command.substring(2).newInput();

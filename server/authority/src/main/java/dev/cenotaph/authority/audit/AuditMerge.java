@@ -5,7 +5,6 @@ import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.audit.v1.StoredAction;
-import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,16 +54,26 @@ public record AuditMerge(AuditState into, AuditState from) {
       List<SigningKey> known = into.notes().keys();
       if (known.stream().noneMatch(own -> own.getPublicKey().equals(key.getPublicKey()))) {
         Note.Builder note = Note.newBuilder();
-        Action action =
-            Action.of("key_recovered", "recovery")
-                .with("key_id", KeyRing.idOf(key.getPublicKey().toByteArray()));
+        Action action = Action.of("key_recovered", "recovery").with("key_id", Notes.idOf(key));
         note.getKeyBuilder()
             .setAction(action.message())
             .setReplacesAtMs(action.message().getAtMs())
             .setKey(key.toBuilder().clearPrivateKey().setNumber(known.size() + 1L));
         into.apply(AuditCommands.encode(note.build()));
       }
+      signedBy(Notes.idOf(key));
     }
+  }
+
+  private void signedBy(String keyId) {
+    SignedRecords records = from.notes().signed();
+    Note.Builder note = Note.newBuilder();
+    note.getSignedBuilder()
+        .setKeyId(keyId)
+        .addAllDigests(records.digests(keyId))
+        .setLatestMs(records.tally(keyId).latestMs())
+        .setRecovered(true);
+    into.apply(AuditCommands.encode(note.build()));
   }
 
   /** Only for copies whose fence logs agree, because these go by position. */

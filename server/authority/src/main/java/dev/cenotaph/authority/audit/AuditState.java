@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Notes} has the keys that begin with a capital letter.
  */
 public final class AuditState implements AuditReader {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int RUN_EVENTS = 256;
   private static final byte[] HEAD = {'h'};
   private static final byte[] SEEN = {'d'};
@@ -58,7 +58,10 @@ public final class AuditState implements AuditReader {
       ByteBuffer head = ByteBuffer.wrap(stored);
       int format = head.getInt();
       checkState(
-          format == FORMAT, "This release reads audit logs of format %s, not %s", FORMAT, format);
+          format >= 1 && format <= FORMAT,
+          "This release reads audit logs of formats 1 to %s, not %s",
+          FORMAT,
+          format);
       lastPosition = head.getLong();
     }
   }

@@ -20,6 +20,7 @@ public record FreshKey(Note note) {
     SigningKey.Builder key =
         SigningKey.newBuilder()
             .setNumber(known + 1L)
+            .setRecorded(true)
             .setPublicKey(ByteString.copyFrom(fresh.publicKey()))
             .setPrivateKey(ByteString.copyFrom(fresh.privateKey()));
     return new FreshKey(
@@ -32,7 +33,12 @@ public record FreshKey(Note note) {
             .build());
   }
 
-  /** The audit group's command that stores this key. */
+  /** The note for a running cluster, which has lost no record of what its last key signed. */
+  public Note rotation() {
+    return note.toBuilder().setKey(note.getKey().toBuilder().setRecordsIntact(true)).build();
+  }
+
+  /** The audit group's command that stores this key in a recovery. */
   public ByteString command() {
     return AuditCommands.encode(note);
   }

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.audit.v1.StoredAction;
 import dev.cenotaph.authority.audit.v1.Zone;
 import dev.cenotaph.authority.storage.Table;
+import dev.cenotaph.proof.KeyRing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -28,11 +29,14 @@ import java.util.stream.Stream;
  * 'Z' log, zone             what a stretch of a log holds
  * 'M' fence position        when it was acknowledged
  * </pre>
+ *
+ * <p>{@link SignedRecords} has 'D' and 'N'.
  */
 public final class Notes {
   static final char KEYS = 'K';
 
   private final Table table;
+  private final SignedRecords signed;
   private final NumberedMessages<StoredAction> actions;
   private final NumberedMessages<SigningKey> keys;
   private final NumberedMessages<Checkpoint> checkpoints;
@@ -40,6 +44,7 @@ public final class Notes {
 
   Notes(Table table) {
     this.table = table;
+    signed = new SignedRecords(table);
     actions = new NumberedMessages<>(table, "A", StoredAction.parser());
     keys = new NumberedMessages<>(table, String.valueOf(KEYS), SigningKey.parser());
     checkpoints = new NumberedMessages<>(table, "C", Checkpoint.parser());
@@ -58,6 +63,19 @@ public final class Notes {
   /** Oldest first. Only the last still has its private half. */
   public List<SigningKey> keys() {
     return List.copyOf(keys.after(0, Integer.MAX_VALUE).values());
+  }
+
+  public SignedRecords signed() {
+    return signed;
+  }
+
+  /** Whether this is the id of the key that signs now. */
+  public boolean signs(String keyId) {
+    return keys.last().filter(key -> idOf(key).equals(keyId)).isPresent();
+  }
+
+  public static String idOf(SigningKey key) {
+    return KeyRing.idOf(key.getPublicKey().toByteArray());
   }
 
   /** The default instance, whose number is 0, until there is one. */
@@ -93,6 +111,11 @@ public final class Notes {
       case KEY -> add(note.getKey());
       case CHECKPOINT -> add(note.getCheckpoint());
       case ACKNOWLEDGEMENTS -> note.getAcknowledgements().getMarksList().forEach(this::add);
+      case SIGNED -> {
+        if (note.getSigned().getRecovered() || signs(note.getSigned().getKeyId())) {
+          signed.add(note.getSigned());
+        }
+      }
       case KIND_NOT_SET -> throw new IllegalStateException("A note was written by a later release");
     }
   }
@@ -119,6 +142,9 @@ public final class Notes {
                   old.getNumber(),
                   old.toBuilder()
                       .clearPrivateKey()
+                      .setRecorded(
+                          old.getRecorded()
+                              && (change.getRecordsIntact() || old.getReplacedAtMs() != 0))
                       .setReplacedAtMs(
                           // One that a recovery took from another trail may have been replaced
                           // there.

@@ -89,8 +89,7 @@ final class AuditExport implements Handler {
             Checkpointer.pointOf(start),
             end.checkpoint(),
             end.hash());
-    byte[] signed =
-        keys.signer().sign(DocumentType.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
+    byte[] signed = keys.issue(DocumentType.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
     context.contentType("application/x-ndjson");
     OutputStream out = Download.to(context);
     writeLine(signed, out);

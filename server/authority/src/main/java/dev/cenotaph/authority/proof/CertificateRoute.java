@@ -23,7 +23,7 @@ record CertificateRoute(Certifier certifier, Keys keys) implements Handler {
     checkArgument(
         format.equals("json") || format.equals("html"), "The format must be json or html");
     Erasure erasure = Calls.erasure(certifier.trail().authority(), context);
-    JsonNode certificate = keys.signer().sign(DocumentType.CERTIFICATE, certifier.certify(erasure));
+    JsonNode certificate = keys.issue(DocumentType.CERTIFICATE, certifier.certify(erasure));
     boolean html = format.equals("html");
     String body = html ? CertificatePage.of(certificate) : certificate.toPrettyString() + "\n";
     context

@@ -155,11 +155,11 @@ class AuditLogTest {
 
   @Test
   void anUnknownFormatIsAClearError() throws IOException {
-    assertThatThrownBy(() -> machine.apply(1, ByteString.copyFrom(new byte[] {2})))
-        .hasMessageContaining("format 1, not 2");
+    assertThatThrownBy(() -> machine.apply(1, ByteString.copyFrom(new byte[] {3})))
+        .hasMessageContaining("formats 1 to 2, not 3");
     try (RocksTable table = RocksTable.empty(folder.resolve("later"))) {
-      table.put(new byte[] {'h'}, new byte[] {0, 0, 0, 2});
-      assertThatThrownBy(() -> new AuditState(table)).hasMessageContaining("format 1, not 2");
+      table.put(new byte[] {'h'}, new byte[] {0, 0, 0, 3});
+      assertThatThrownBy(() -> new AuditState(table)).hasMessageContaining("formats 1 to 2, not 3");
     }
   }
 

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.storage.RocksTable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +35,32 @@ class NotesTest {
       assertThat(notes.acknowledgedAtMs(1)).contains(1000L);
       assertThat(notes.acknowledgedAtMs(2)).contains(1000L);
     }
+  }
+
+  @Test
+  void aKeysRecordsEndAtItsRotationAndAreMergedInARecovery(@TempDir Path folder)
+      throws IOException {
+    try (RocksTable one = RocksTable.empty(folder.resolve("one"));
+        RocksTable other = RocksTable.empty(folder.resolve("other"))) {
+      AuditState rotated = new AuditState(one);
+      AuditState forked = new AuditState(other);
+      Note first = FreshKey.after(0, "olga").rotation();
+      String id = Notes.idOf(first.getKey().getKey());
+      List.of(first, signed(id, "aa"), FreshKey.after(1, "olga").rotation(), signed(id, "bb"))
+          .forEach(rotated.notes()::apply);
+      List.of(first, signed(id, "cc")).forEach(forked.notes()::apply);
+
+      new AuditMerge(rotated, forked).keys();
+
+      assertThat(rotated.notes().signed().digests(id)).containsExactly("aa", "cc");
+      assertThat(rotated.notes().keys().get(0).getRecorded()).isTrue();
+    }
+  }
+
+  private static Note signed(String keyId, String digest) {
+    Note.Builder note = Note.newBuilder();
+    note.getSignedBuilder().setKeyId(keyId).addDigests(digest);
+    return note.build();
   }
 
   private static Note mark(long position, long atMs, Source source) {
