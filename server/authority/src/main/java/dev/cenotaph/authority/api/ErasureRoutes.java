@@ -128,7 +128,10 @@ final class ErasureRoutes {
     Control.Builder cancel =
         Control.newBuilder().setCancel(ErasureView.requestNumber(request.id()));
     try {
-      Calls.await(controls.change(cancel, Calls.caller(context)));
+      Calls.await(
+          controls
+              .change(cancel, Calls.caller(context))
+              .thenCompose(outcome -> controls.confirmed(outcome, "The cancellation")));
     } catch (ConflictException startedMeanwhile) {
       throw new Problem(409, startedMeanwhile.getMessage()).with("reason", "erased");
     }

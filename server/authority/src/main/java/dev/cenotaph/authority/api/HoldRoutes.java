@@ -12,6 +12,7 @@ import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -69,17 +70,20 @@ final class HoldRoutes {
     boolean passed =
         request.expiresAt() != null && hold.getExpiresAtMs() <= System.currentTimeMillis();
     Control.Builder place = Control.newBuilder().setPlace(hold);
-    long number;
+    Outcome outcome;
     try {
-      number =
-          passed
-              ? Calls.await(controls.refuse(place, Calls.caller(context), PASSED)).getNumber()
-              : change(context, place);
+      outcome =
+          Calls.await(
+              passed
+                  ? controls.refuse(place, Calls.caller(context), PASSED)
+                  : controls.change(place, Calls.caller(context)));
     } catch (ConflictException e) {
       checkArgument(!PASSED.equals(e.getMessage()), PASSED);
       boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();
       throw new Problem(409, e.getMessage()).with("reason", erased ? "erased" : "refused");
     }
+    long number = outcome.getNumber();
+    Calls.await(controls.confirmed(outcome, "Hold " + number));
     // A hold on a mistyped id leaves the real subject unprotected.
     ObjectNode placed = Json.MAPPER.valueToTree(find(number));
     placed.putPOJO("warnings", previews.warningsIfAbsent(hold.getSubject()));

@@ -70,6 +70,11 @@ final class Access {
             });
   }
 
+  /** See {@link Witnesses#confirm}. */
+  CompletableFuture<Boolean> confirm(Outcome outcome) {
+    return witnesses.confirm(outcome.getMark());
+  }
+
   /** The position of the last fence that the outcome may tell of, or 0. */
   private static long shown(Change change, Outcome outcome) {
     Control control = change.getControl();
@@ -84,7 +89,7 @@ final class Access {
       case ERASE ->
           outcome.getErased().getResultsList().stream()
               .anyMatch(result -> result.getHeldRequest() != 0);
-      case CONTROL, REGISTER, ADD_COPIES, RETIRE, PURGE -> true;
+      case CONTROL, REGISTER, ADD_COPIES, RETIRE, PURGE -> !outcome.getOvertaken();
       default -> false;
     };
   }

@@ -76,6 +76,26 @@ public final class Controls {
     return change(control, Requester.named(by));
   }
 
+  /**
+   * For a change that spares a subject from erasure, whose loss must never pass unnoticed. It fails
+   * as unavailable, with the change in force, unless a majority of the store nodes have witnessed
+   * it.
+   */
+  public CompletableFuture<Outcome> confirmed(Outcome outcome, String what) {
+    return access
+        .confirm(outcome)
+        .thenApply(
+            witnessed -> {
+              if (!witnessed) {
+                throw new UnavailableException(
+                    what
+                        + " is in force, but not confirmed. Half or more of the store nodes are silent, so its loss with the"
+                        + " authority's disks could go unnoticed. Start them, and ask again");
+              }
+              return outcome;
+            });
+  }
+
   /** Like {@link Authority#register}, for a store that the nodes' configuration lacks. */
   public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, Requester caller) {
     Change.Builder change = Bootstrap.registration(store);

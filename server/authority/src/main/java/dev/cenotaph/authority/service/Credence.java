@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.HashSet;
 import java.util.Set;
@@ -43,7 +44,7 @@ final class Credence {
         && !replica.read(view -> view.controls().enrolled(copy)).orElse(true)
         && enrolling.add(copy)) {
       Enrolment.Builder enrolment =
-          Enrolment.newBuilder().setCopy(copy.name()).setSealKey(Seals.newKey());
+          Enrolment.newBuilder().setCopy(copy.name()).setSealKey(MacKey.newSecret());
       access
           .commit(Change.newBuilder().setControl(Control.newBuilder().setEnrol(enrolment)).build())
           .whenCompleteAsync((done, failure) -> enrolling.remove(copy), loop);

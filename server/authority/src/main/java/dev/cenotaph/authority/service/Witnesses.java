@@ -14,7 +14,6 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.Standing;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -48,6 +47,9 @@ public final class Witnesses {
 
   /** Keeps the calls that a member serves to 2,000 a second in a cluster of any size. */
   private static final Duration PACE_PER_NODE = Duration.ofNanos(500_000);
+
+  /** Long enough for nodes that are up to find a member that has just started. */
+  private static final Duration CONFIRMATION = Duration.ofSeconds(3);
 
   private static final class Node {
     long holds;
@@ -115,6 +117,25 @@ public final class Witnesses {
    */
   CompletableFuture<Void> await(long mark) {
     return CompletableFuture.supplyAsync(() -> awaitOnLoop(mark), loop).thenCompose(held -> held);
+  }
+
+  /**
+   * Whether a majority of the store nodes hold a mark, or come to within seconds. Only then is its
+   * loss sure to be noticed. Any thread may call.
+   */
+  CompletableFuture<Boolean> confirm(long mark) {
+    CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+    loop.execute(() -> confirm(mark, loop.nanos() + CONFIRMATION.toNanos(), confirmed));
+    return confirmed;
+  }
+
+  private void confirm(long mark, long until, CompletableFuture<Boolean> confirmed) {
+    boolean held = replica.read(view -> byMajority(view.startedNodes()) >= mark).orElse(false);
+    if (held || loop.nanos() - until >= 0) {
+      confirmed.complete(held);
+    } else {
+      loop.schedule(POLL.dividedBy(10), () -> confirm(mark, until, confirmed));
+    }
   }
 
   private CompletableFuture<AttestReply> judge(Attestation request) {
@@ -235,18 +256,24 @@ public final class Witnesses {
 
   /** The highest mark that a majority of these nodes hold, or else all of them that are up. */
   private long witnessed(Set<String> names) {
-    long[] holds = new long[names.size()];
     long byAllUp = Long.MAX_VALUE;
-    int count = 0;
     for (String name : names) {
       Node node = nodes.get(name);
-      holds[count++] = node == null ? 0 : node.holds;
       if (loop.nanos() - (node == null ? contactDueAt : node.silentAt) < 0) {
-        byAllUp = Math.min(byAllUp, holds[count - 1]);
+        byAllUp = Math.min(byAllUp, holds(name));
       }
     }
-    Arrays.sort(holds);
-    return count == 0 ? byAllUp : Math.max(byAllUp, holds[(count - 1) / 2]);
+    return Math.max(byAllUp, byMajority(names));
+  }
+
+  private long byMajority(Set<String> names) {
+    long[] holds = names.stream().mapToLong(this::holds).sorted().toArray();
+    return holds.length == 0 ? Long.MAX_VALUE : holds[(holds.length - 1) / 2];
+  }
+
+  private long holds(String name) {
+    Node node = nodes.get(name);
+    return node == null ? 0 : node.holds;
   }
 
   private void release(long through) {

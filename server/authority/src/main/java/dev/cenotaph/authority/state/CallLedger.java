@@ -27,12 +27,21 @@ import java.util.stream.IntStream;
  * <p>All decisions about one subject share a target, since any can undo another. An erasure stamps
  * it too, unless it makes the tombstone, which no earlier call can undo. Erasures do not overtake
  * one another: only a reopening, a hold, a cancellation or a confirmation of the holds does.
+ *
+ * <p>Repeated erasures could overtake every sending of a decision about their subject. So once it
+ * is overtaken, they are sent back themselves until it has been judged, or has had time to be.
  */
 final class CallLedger {
   private static final String CONFIRMATION = "confirmation";
   private static final String SUBJECT = "subject ";
   private static final String SPARED = "spared ";
   private static final String ANY_SPARED = "any spared";
+
+  private static final String TURN = "turn ";
+  private static final String ANY_TURN = "any turn";
+
+  /** For how many commands an overtaken decision keeps its turn, since its caller may be gone. */
+  private static final long TURN_COMMANDS = 256;
 
   private final FenceLog log;
   private final ControlLedger controls;
@@ -58,7 +67,9 @@ final class CallLedger {
     if (controls.tokens().isRevoked(change.getCall().getTokenSha256())) {
       return Outcome.newBuilder().setRevoked(true);
     }
-    if (change.getSeenRevision() < era || overtaken(change)) {
+    boolean late = change.getSeenRevision() < era || overtaken(change);
+    keepTurn(subjectOf(change), late);
+    if (late || waitsItsTurn(change)) {
       return Outcome.newBuilder().setOvertaken(true);
     }
     String objection = change.getCall().getObjection();
@@ -100,6 +111,30 @@ final class CallLedger {
                 subject ->
                     controls.holds().cancelledAfter(subject, seen)
                         || (anySpared && stampedAfter(SPARED + subject, seen)));
+  }
+
+  private void keepTurn(String subject, boolean kept) {
+    if (subject.isEmpty()) {
+      return;
+    }
+    if (kept) {
+      controls.records().stamp(TURN + subject, controls.commands() + TURN_COMMANDS);
+      controls.records().stamp(ANY_TURN, controls.commands() + TURN_COMMANDS);
+    } else if (stampedAfter(TURN + subject, controls.commands())) {
+      controls.records().stamp(TURN + subject, 0);
+    }
+  }
+
+  /** An erasure that would make the tombstone never does. */
+  private boolean waitsItsTurn(Change change) {
+    return change.hasErase()
+        && stampedAfter(ANY_TURN, controls.commands())
+        && change.getErase().getSubjectsList().stream()
+            .filter(asked -> stampedAfter(TURN + asked.getSubject(), controls.commands()))
+            .anyMatch(
+                asked ->
+                    !wouldAffect(asked)
+                        || !controls.holds().book().activeOn(asked.getSubject()).isEmpty());
   }
 
   private boolean wouldAffect(SubjectChange change) {

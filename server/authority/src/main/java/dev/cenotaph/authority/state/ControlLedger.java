@@ -155,6 +155,11 @@ final class ControlLedger {
     return mark.getNumber();
   }
 
+  /** The number of the last command's mark. */
+  long commands() {
+    return mark.getNumber();
+  }
+
   /** Takes in the entries that now end the fence log. */
   void appended(List<Fence> fences, Intent intent) {
     long position = host.log.position() - fences.size();

@@ -3,11 +3,11 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -115,7 +115,7 @@ class SurvivingTokensTest {
   @Test
   void oneStoresRevocationCountsOnlyWithItsSeal() throws IOException {
     history.control(
-        Control.newBuilder().setEnrol(Enrolment.newBuilder().setSealKey(Seals.newKey())));
+        Control.newBuilder().setEnrol(Enrolment.newBuilder().setSealKey(MacKey.newSecret())));
     List.of("dpo", "leaver", "third").forEach(this::create);
     List<Image> images = found.backup(history).images;
     history.control(

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.StartupGate.Inquiry;
 import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
+import dev.cenotaph.core.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +39,13 @@ class StartupGateTest {
     assertThat(pollTwice(gate, List.of(FOLLOWER, FOLLOWER, FOLLOWER), OLD)).isEmpty();
     assertThat(pollTwice(gate, List.of(FOLLOWER, inALaterTerm, LEADER), OLD)).isEmpty();
     assertThat(pollTwice(new StartupGate(Set.of("b", "c")), List.of(LEADER), OLD)).isEmpty();
+  }
+
+  @Test
+  void ofThreeMembersOneThatRestartsGoesOnWhileAnotherIsDead() {
+    Optional<Floor> floor = pollTwice(new StartupGate(Set.of("b", "c")), List.of(LEADER), BEST);
+
+    KnownBug.expectedToFail("known-24", () -> assertThat(floor).isPresent());
   }
 
   @Test

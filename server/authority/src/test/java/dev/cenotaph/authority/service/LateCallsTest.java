@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A sending waits at a paused node, while its caller gets an answer elsewhere and moves on. */
@@ -203,6 +204,34 @@ class LateCallsTest extends AuthorityFixture {
 
     Requester patient = new Requester("ann", "", "patient", OptionalLong.empty(), once);
     assertThat(erase("a", patient).getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void repeatedErasuresDoNotStarveALift() {
+    long hold = control(place("a"), keyed("place")).getNumber();
+    AtomicInteger sendings = new AtomicInteger();
+    // Another caller's erasure reaches the log just before each of the first twenty sendings.
+    Runnable rival =
+        () -> {
+          if (sendings.incrementAndGet() <= 20) {
+            eraseCall("a", keyed("erase " + sendings));
+          }
+        };
+
+    control(
+        Control.newBuilder().setLift(hold),
+        new Requester("ann", "", "lift", OptionalLong.empty(), rival));
+
+    assertThat(sendings).hasValue(2);
+    assertThat(generation("a")).isEqualTo(2);
+  }
+
+  @Test
+  void anAbandonedLiftDelaysRepeatedErasuresOnlyForAWhile() {
+    long hold = control(place("a"), keyed("place")).getNumber();
+    assertAbandoned(Control.newBuilder().setLift(hold), () -> erase("a", keyed("first")));
+
+    assertThat(erase("a", keyed("second")).getHeldRequest()).isNotZero();
   }
 
   @Test

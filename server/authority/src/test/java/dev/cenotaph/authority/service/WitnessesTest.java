@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -124,7 +125,7 @@ class WitnessesTest extends AuthorityFixture {
   @Test
   void mostStoresAreBelievedUnderAKeyThatTheDisksLack() {
     enrol();
-    Mark foreign = new Seals(Seals.newKey()).sealed(MADE_UP);
+    Mark foreign = new Seals(MacKey.newSecret()).sealed(MADE_UP);
 
     greet("ledger-0", foreign);
     greet("search-0", foreign);

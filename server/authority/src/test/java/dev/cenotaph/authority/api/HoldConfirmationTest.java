@@ -1,0 +1,53 @@
+package dev.cenotaph.authority.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.protocol.v1.Attestation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Either of the two store nodes can clear a restart, so both must have witnessed a hold. */
+class HoldConfirmationTest extends ApiTest {
+  private static final String HOLD = "{'subject': 'ann', 'reason': 'Case 1'}";
+
+  @BeforeEach
+  void startStores() {
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 0));
+  }
+
+  @Test
+  void aHoldOrCancellationThatHalfOfTheNodesLackIsInForceButNotConfirmed() throws Exception {
+    ApiFixture.Answer hold = postWitnessedBy(List.of("ledger-0"), "/v1/holds", HOLD);
+
+    assertThat(hold.status()).isEqualTo(503);
+    assertThat(hold.text()).contains("Hold 1 is in force, but not confirmed");
+    assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(423);
+    assertThat(postWitnessedBy(List.of("ledger-0"), "/v1/erasures/h1/cancel", "").status())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void oneThatAMajorityHasIsConfirmed() throws Exception {
+    assertThat(postWitnessedBy(List.of("ledger-0", "documents-0"), "/v1/holds", HOLD).status())
+        .isEqualTo(201);
+  }
+
+  private ApiFixture.Answer postWitnessedBy(List<String> nodes, String path, String body)
+      throws Exception {
+    FutureTask<ApiFixture.Answer> call = new FutureTask<>(() -> api.post(path, body));
+    CompletableFuture<Void> running =
+        CompletableFuture.runAsync(call, task -> new Thread(task).start());
+    while (!running.isDone()) {
+      for (String node : nodes) {
+        Attestation.Builder word = Attestation.newBuilder().setClusterId("test").setNode(node);
+        word.setMark(api.authority.witnesses().attest(word.build()).join().getNewest());
+        api.authority.witnesses().attest(word.build()).join();
+      }
+      Thread.sleep(10);
+    }
+    return call.get();
+  }
+}
