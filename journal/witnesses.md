@@ -41,8 +41,8 @@ ends of holds and new tokens until it is cleared.
 A request vouches only if it echoes a challenge from the same process. An older one could show a mark that its node has
 since replaced.
 
-Two choices favour staying available. A hold is acknowledged while most store nodes are down, since refusing a legal hold is
-the greater harm; those that are up have it, and the rest get it when they return. And a state in which no store node has
+Two choices favour staying available. A hold takes effect while most store nodes are down, since refusing a legal hold is
+the greater harm, though it is then [not confirmed](bugs/known-14-hold-with-few-witnesses.md). And a state in which no store node has
 ever started waits only 500 ms, or a new cluster could erase nobody until its agents ran.
 
 The member that finds a forgotten mark commits the finding, so every member refuses until `recover`. Only the nodes that hold

@@ -16,14 +16,16 @@ answer and asked again, so each new fence waited out a lease that nobody held.
 ## Fix
 
 `Barriers` notes a lease only for a current incarnation. Earlier grants still run out. A node that hears "unregistered" stops at once,
-and ends its engine's lease. An authority node that starts no longer assumes a lease for a store that was retired over two minutes before.
+and ends its engine's lease. An authority node that starts no longer assumes a lease for a store whose leases have run out.
+
+At first that meant two minutes by the time of day, so a jump forward ended the wait early. Now the leader times the two minutes on its own monotonic clock, from when a majority has
+applied the retirement, and commits the fact (`RetiredLeases`).
 
 ## Test
 
 `LeasesTest.aRetiredHolderThatGoesOnAskingDelaysOnlyUntilItsLastLeaseEnds` and `restartedMembersDoNotWaitForAStoreThatWasRetiredLongAgo`,
-and `MirrorTest.aRetiredStoreClosesAtOnceAndAsksNoMore`. `theyWaitForOneThatWasRetiredJustBeforeTheTimeOfDayJumped` is expected to fail, for the case below.
+and `MirrorTest.aRetiredStoreClosesAtOnceAndAsksNoMore`. `theyWaitForOneThatWasRetiredJustBeforeTheTimeOfDayJumped` covers the jump.
 
 ## Cost
 
-The two minutes are read from the time of day. If that jumps forward just after a retirement, and a majority restarts, a retired store
-that is cut off can serve until its lease ends, without a fence that was acknowledged meanwhile.
+If the authority restarts before a leader has run for those two minutes, as at the upgrade, erasures wait once more for the retired store's lease.

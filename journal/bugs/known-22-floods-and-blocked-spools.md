@@ -10,8 +10,7 @@ In `ProposerTest`, a leader that applies 250 to 3,000 subjects a second did not 
 that the authority rejects kept every later event from being shipped. Neither was shown again on real processes.
 
 Two other parts of known-22 did not show. 12,000 hold calls from 400 callers all got 201. In two runs with one of five nodes wiped
-and slowed and the leader killed, no write waited 0.1 s. Not tried: two wiped nodes, and a snapshot that a storm of refusals
-outruns.
+and slowed and the leader killed, no write waited 0.1 s. Not tried: two wiped nodes.
 
 ## Cause
 

@@ -1,6 +1,4 @@
-# A store node that lies is believed in three places
-
-**Open.**
+# A store node that lied was believed
 
 ## Found by
 
@@ -8,29 +6,41 @@ This journal, in `witnesses.md`, `tokens.md` and `measurements/sizing.md`.
 
 ## How it showed
 
-With a store node's token, a made-up mark stops all erasures until a recovery. After a recovery, a made-up revocation ends anyone's token. A relay that hides a fence
-has its neighbours admit a stale write. Each needs a store's token or process in hostile hands; no fault of an honest node does it.
+With a store node's token, a made-up mark stopped all erasures until a recovery. In or after a recovery, a made-up revocation ended anyone's token. A node could ship
+refusals in the name of a peer that does not exist. A relay that hid a fence had its neighbours admit a stale write. No fault of an honest node does any of this.
 
 ## Cause
 
-Stores are the witnesses for a history that the authority may have lost, and nothing shows that the authority ever said what they repeat. A relay's answer is not signed.
+Stores are the witnesses for a history that the authority may have lost, and nothing showed that the authority ever said what they repeat.
 
 ## Fix
 
-None. The designs below were thought through, and none was built.
+Marks and revocations carry an HMAC (`Seals`). Its key is in the replicated state and never changes, so disks that are put back recognize the seals of their own future.
+
+Wiped disks lack that key, and so do disks from before the upgrade. So a seal is demanded only of a copy that is *enrolled*: one that the state has seen show a mark of its own
+history. Whatever true mark such a copy holds later was sealed with this key. Any other copy is believed as before, so wiped or older disks are noticed as they were. Old disks can
+also meet a later key, after a recovery from nothing, so most stores together are believed without a seal. A copy that is not believed is closed, and vouches for no restart.
+
+A recovery that has the key takes a revocation only with its seal, or from most stores. A peer's refusals are denied unless the registry has the peer, and stay in their spool.
 
 ## Test
 
-These are expected to fail: `WitnessesTest.aMarkThatNoAuthorityIssuedStopsNoErasure`, `TokensTest.afterARecoveryAStoreCannotMakeUpARevocation` and
-`RelayRouteTest.aRelayThatHidesAFenceLetsNoStaleWriteIn`.
+`WitnessesTest.aMarkThatNoAuthorityIssuedStopsNoErasure`, with `oneNodeWithATrueMarkStillExposesOldDisks` and `mostStoresAreBelievedUnderAKeyThatTheDisksLack` for the other side.
+`TokensTest.afterARecoveryAStoreCannotMakeUpARevocation`, `SurvivingTokensTest.oneStoresRevocationCountsOnlyWithItsSeal` and
+`GrpcTest.aNodeCannotShipRefusalsOfANodeThatItsStoreDoesNotHave`.
 
 ## Cost
 
-None.
+One command for each copy, once, and an HMAC for each answer to a witness. Backups hold the key, with which a store's token can lie as before.
 
 ## What failed
 
-- A MAC on marks and revocations, with a key in the replicated state. Wiped disks lack that key, so the true marks would look made up just when they matter, and a rollback would pass unnoticed. That is worse than the bug.
-- The key in the authority nodes' configuration. That can work, but existing clusters have no such secret, and marks from before an upgrade or `init --new-keys` must still be believed, which a liar can claim.
-- Believing only several stores. A hold that one store witnessed would then be lost unnoticed.
-- A relay would have to carry a fresh nonce of each neighbour to a majority, and bring back their signatures, in every round. That is a new barrier protocol.
+- A key in the nodes' configuration would survive a wipe, but existing clusters have none. It was not built.
+- A first check of the registry used a leader-confirmed read, and its test hung, since nothing ran the test's loop. The member's own state is enough, because a denied batch is sent again.
+
+## Still open
+
+A copy that is hostile from its first contact is never enrolled, and is believed: to an authority on wiped disks, every honest node looks just like it.
+`WitnessesTest.norDoesOneFromANodeThatHasNeverBeenInTouch` is expected to fail. For the same reason, a recovery that found no key believes any revocation.
+
+A relay's answer is not authenticated. `RelayRouteTest.aRelayThatHidesAFenceLetsNoStaleWriteIn` is expected to fail.

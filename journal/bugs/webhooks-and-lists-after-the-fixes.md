@@ -18,8 +18,7 @@ that is under way, which is then sent again.
 ## Fix
 
 The filter uses the request's time, and a stretch of the log with such a request is never skipped as too new. The sequence is now
-the message's time in milliseconds, and at least one more than the last. The slow lift stays: it always succeeded, and it is the
-price of letting no abandoned lift land.
+the message's time in milliseconds, and at least one more than the last. The slow lift has [its own page](brk1-4-erasures-starve-a-lift.md).
 
 ## Test
 

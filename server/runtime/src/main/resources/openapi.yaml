@@ -459,6 +459,7 @@ paths:
           description: In force
           content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
         "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
+        "503": {$ref: "#/components/responses/Problem", description: "It may be in force, but is not confirmed, as while half of the store nodes are down"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listHolds

@@ -35,7 +35,7 @@ final class DeliveryWorker implements Runnable {
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final int IN_FLIGHT = 16;
 
-  /** After this many failures in a row the endpoint counts as down, and is only probed. */
+  /** After this many attempts in a row find the endpoint down, it is only probed. */
   private static final int FAILURES_WHEN_DOWN = 64;
 
   private static final int MAX_PROBE_DOUBLINGS = 3;
@@ -171,7 +171,7 @@ final class DeliveryWorker implements Runnable {
     }
     retries.failed(key, uptimeMs());
     failures.increment();
-    failuresInARow++;
+    failuresInARow = result.up() ? 0 : failuresInARow + 1;
     rest(result.rest().toMillis());
     lastError = Strings.nullToEmpty(result.error());
   }

@@ -28,14 +28,16 @@ final class Sender {
   private static final Duration LONGEST_REST = Duration.ofHours(1);
   private static final Duration OVERLOADED_REST = Duration.ofSeconds(5);
   private static final Set<Integer> OVERLOADED = Set.of(429, 502, 504);
+  private static final int UNAVAILABLE = 503;
 
   /**
    * How an attempt ended.
    *
    * @param error null if the message was accepted
    * @param rest how long the endpoint asks to be left alone
+   * @param up whether the endpoint judged this message, and so may judge the next differently
    */
-  record Result(@Nullable String error, Duration rest) {}
+  record Result(@Nullable String error, Duration rest, boolean up) {}
 
   private final Webhook endpoint;
   private final String clusterId;
@@ -76,7 +78,8 @@ final class Sender {
         .exceptionally(
             failure -> {
               call.cancel(true);
-              return new Result("No answer: " + Throwables.getRootCause(failure), Duration.ZERO);
+              return new Result(
+                  "No answer: " + Throwables.getRootCause(failure), Duration.ZERO, false);
             });
   }
 
@@ -101,7 +104,7 @@ final class Sender {
   private static Result judge(HttpResponse<Void> response) {
     int status = response.statusCode();
     if (status / 100 == 2) {
-      return new Result(null, Duration.ZERO);
+      return new Result(null, Duration.ZERO, true);
     }
     Duration rest =
         response
@@ -109,6 +112,7 @@ final class Sender {
             .firstValue("retry-after")
             .flatMap(header -> retryAfter(header, Instant.now()))
             .orElse(OVERLOADED.contains(status) ? OVERLOADED_REST : Duration.ZERO);
-    return new Result("Status " + status, Comparators.min(rest, LONGEST_REST));
+    boolean up = status != UNAVAILABLE && !OVERLOADED.contains(status);
+    return new Result("Status " + status, Comparators.min(rest, LONGEST_REST), up);
   }
 }

@@ -68,6 +68,18 @@ class WebhookDeliveryTest extends ApiTest {
   }
 
   @Test
+  void norOneInTheirMidst() throws Exception {
+    accepts = message -> !message.contains("stubborn");
+    deliverSince(0);
+    List<String> subjects =
+        IntStream.range(0, 400).mapToObj(i -> i == 200 ? "'ann'" : "'stubborn" + i + "'").toList();
+
+    api.post("/v1/erasures/batch", "{'subjects': " + subjects + "}");
+
+    awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
   void anEndpointThatOnceAnswersGoneStillGetsEverything() throws Exception {
     rejection = 410;
     accepts = message -> !rejected.isEmpty();
