@@ -16,12 +16,16 @@ The limit was counted by stream.
 
 ## Fix
 
-`WriteShares` also counts by token and shard, and one token may hold seven eighths.
+`WriteShares` counts by token and shard. All tokens together may hold seven eighths, and beyond that a token may hold half of what the others leave. A stream that mixes shards is charged to each.
 
 ## Test
 
-`RowsServiceTest.oneTokensStreamsTogetherLeaveRoomAtTheGateAndGetTheirShareBack`.
+`RowsServiceTest.oneTokensStreamsTogetherLeaveRoomAtTheGateAndGetTheirShareBack`, `WriteSharesTest` and `RoutingTest.aStreamThatMixesShardsIsChargedToEach`.
 
 ## Cost
 
-Two atomic additions for each batch. A single app is told to retry an eighth sooner. Two tokens can still fill a gate, and so can one whose streams mix shards.
+Each batch takes a short lock and has its sizes added up, on its way in and out; not measured. A single app is told to retry an eighth sooner.
+
+## What failed
+
+The first fix gave each token seven eighths, so two could still fill a gate. It charged a stream to its first shard alone.

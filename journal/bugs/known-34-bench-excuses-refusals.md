@@ -1,4 +1,4 @@
-# The bench excuses any number of audit events for a write that met a fault (open)
+# The bench excused any number of audit events for a write that met a fault (fixed), and a resend is judged again (open)
 
 ## Found by
 
@@ -6,30 +6,32 @@ A reader of the project's history.
 
 ## How it showed
 
-The checker passes a history in which one write, answered within 10 microseconds, has 1,000 audit events.
+The checker passed a history in which one write, answered within 10 microseconds, had 1,000 audit events.
 
 ## Cause
 
-The client resends by itself, each sending that the gate refuses has its own event, and the history does not say how often a write was sent.
+The client resends by itself, each sending that the gate refuses has its own event, and the history did not say how often a write was sent.
 
 ## Fix
 
-None. There was no time to build one. The client must tell the bench of each resending, on streams, in uploads and for jobs, and the history must record it.
+The client tells a `ResendListener` of each resend that follows a sending which was refused or not answered, and the bench records it. Each excuses one event of its subject, store and generation,
+and only beside a fault. A replaced primary [no longer refuses anything](core2-5-woken-primary.md).
+
+**Open:** a true primary may audit a refusal and then lose the answer. The resend gets a second event, or is accepted if the first was `Unverified`. The checker allows that one event.
 
 ## Test
 
-`CopiesCheckerTest.oneWriteDoesNotExplainMoreRefusalsThanItCanHaveHadSendings` is expected to fail.
+`CopiesCheckerTest.oneWriteDoesNotExplainMoreRefusalsThanItHadSendings` and `WritesTest.aListenerHearsOfEachResendThatFollowsAPossibleRefusal`.
+`FourteenStoresTest.aRefusedWriteThatIsSentAgainHasOneEvent` is expected to fail.
 
 ## Cost
 
-None.
+The bench's history has format 3. One of format 2 has no count, and is judged as before.
 
 ## What failed
 
-A bound from the write's duration was rejected on paper: a change of primary resends with no pause, so it would be a guess.
+These were rejected on paper.
 
-## A related find
-
-An independent tester of the core paused a primary while a write was sent again to its successor. On waking, the old primary audited a second refusal in 2 of 2 runs,
-and in 1 of 2 it audited as refused a write that had been accepted before the erasure. It judges what it had queued without confirming that it still leads.
-This is open too, and has no test of its own.
+- **A bound from the write's duration.** A change of primary resends with no pause, so it would be a guess.
+- **Merging events by sender and id in the audit log.** An answer names its event. One given from the spool is given before the log can say that it has another, so the app would hold the id of an event that was dropped.
+  The log would have to keep each merged id as an alias, and certificates, exports and recovery to know of them. There was no time for that.

@@ -20,7 +20,7 @@ counts ages on its own monotonic clock from when it applied or loaded a key, so 
 Some limit must stay. A key is any text, so a forgotten one cannot be told from a new one, and no bounded table holds them all. Callers are now told the limit as a time, which they can keep to.
 
 **A first sending** from a sender that may have been forgotten is not stored. The answer names a start time that the shard will believe. A client that still waits on that stream
-knows that it sent the write only once. It ends its earlier writes as unknown, raises its start, and sends the rest again. Nobody hears the answer to a late original.
+knows that it sent the write only once. It waits for the stream's other answers, raises its start, and sends the rest again. Nobody hears the answer to a late original.
 
 Only a sender that says it can restart is doubted, since the 0.2.0 client would never write to that shard again. The changelog says to upgrade apps.
 
@@ -41,8 +41,9 @@ A forgotten sender pays a round trip. An upload that outlasts 50,000 other sende
 
 ## What failed
 
-These were rejected on paper.
+All but one were rejected on paper.
 
 - **Keys on disk.** They would lift the limit on the rate, but snapshots, rebuilds and purges must cover them, and the gate's loop would read files.
 - **A filter of forgotten keys.** It confirms a guess about an erased subject, and cannot be purged.
+- **Restarting at once,** which was built first. It left the stream's other writes in doubt, and had refused ones audited twice.
 - **A new sender id for a forgotten sender.** Its late writes could then undo newer ones.

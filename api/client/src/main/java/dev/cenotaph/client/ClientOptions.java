@@ -14,7 +14,11 @@ import java.time.Duration;
  *     leaves anyway. It grows, up to eightfold, once more than three batches are unanswered
  */
 public record ClientOptions(
-    Duration deadline, Duration linger, int maxWritesPerNode, long maxBytesPerNode) {
+    Duration deadline,
+    Duration linger,
+    int maxWritesPerNode,
+    long maxBytesPerNode,
+    ResendListener resends) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(Duration.ofSeconds(15), Duration.ofMillis(8), 65_536, 32 << 20);
 
@@ -24,15 +28,24 @@ public record ClientOptions(
     checkArgument(maxWritesPerNode > 0 && maxBytesPerNode > 0, "The limits must be positive");
   }
 
+  public ClientOptions(
+      Duration deadline, Duration linger, int maxWritesPerNode, long maxBytesPerNode) {
+    this(deadline, linger, maxWritesPerNode, maxBytesPerNode, ResendListener.NONE);
+  }
+
   public ClientOptions withDeadline(Duration value) {
-    return new ClientOptions(value, linger, maxWritesPerNode, maxBytesPerNode);
+    return new ClientOptions(value, linger, maxWritesPerNode, maxBytesPerNode, resends);
   }
 
   public ClientOptions withLinger(Duration value) {
-    return new ClientOptions(deadline, value, maxWritesPerNode, maxBytesPerNode);
+    return new ClientOptions(deadline, value, maxWritesPerNode, maxBytesPerNode, resends);
   }
 
   public ClientOptions withLimits(int writesPerNode, long bytesPerNode) {
-    return new ClientOptions(deadline, linger, writesPerNode, bytesPerNode);
+    return new ClientOptions(deadline, linger, writesPerNode, bytesPerNode, resends);
+  }
+
+  public ClientOptions withResends(ResendListener listener) {
+    return new ClientOptions(deadline, linger, maxWritesPerNode, maxBytesPerNode, listener);
   }
 }

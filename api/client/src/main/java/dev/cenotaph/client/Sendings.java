@@ -16,6 +16,9 @@ class Sendings {
 
   private boolean inFlight;
 
+  /** The last sending may have an audit event. */
+  private boolean maybeAudited;
+
   /** An earlier sending may have stored the write. */
   private boolean inDoubt;
 
@@ -45,8 +48,12 @@ class Sendings {
     return rejection.getTurnedAway().getCause() == Cause.NOT_PRIMARY;
   }
 
-  final void sent() {
+  /** Returns whether the gate may have refused the sending before this one. */
+  final boolean sent() {
+    boolean before = maybeAudited;
     inFlight = true;
+    maybeAudited = true;
+    return before;
   }
 
   /** The sending that is under way, if there is one, will get no answer. */
@@ -57,6 +64,7 @@ class Sendings {
 
   /** The node rejected the caller or the sender, and took no notice of the write. */
   final void notReceived() {
+    maybeAudited = false;
     inFlight = false;
   }
 
@@ -74,6 +82,7 @@ class Sendings {
   /** The write's outcome, or null if it should be sent again. */
   final @Nullable Outcome rejected(String node, Rejection rejection) {
     inFlight = false;
+    maybeAudited = rejection.hasRefused();
     Outcome outcome = Outcomes.of(node, rejection);
     // A deposed primary answers OUTCOME_UNKNOWN once, and NOT_PRIMARY to the next sending. A node
     // that answers it twice running is the primary and cannot tell, so sending again is useless.

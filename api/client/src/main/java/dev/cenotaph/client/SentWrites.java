@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,6 @@ final class SentWrites {
   private long nextId = 1;
   private long newestBatchId;
   private long highestAnsweredId;
-
-  /** Where the sender last restarted, which may be inside a batch. */
-  private long vouchedFrom;
 
   /** Writes from this id on have not been sent on the present stream. */
   private long resendFromId = 1;
@@ -45,7 +43,7 @@ final class SentWrites {
 
   /** No write with a lower id will be sent again. */
   long settledBelow() {
-    return byFirstId.isEmpty() ? nextId : Math.max(vouchedFrom, byFirstId.firstKey());
+    return byFirstId.isEmpty() ? nextId : byFirstId.firstKey();
   }
 
   /** The write, if it has no outcome yet. */
@@ -141,15 +139,11 @@ final class SentWrites {
     }
   }
 
-  /** Gives up on every write with a lower id. */
-  void settleBelow(long id, Function<PendingWrite, Outcome> how, List<PendingWrite> ended) {
-    for (long at = settledBelow(); at < id; at = nextHeldAfter(at)) {
-      PendingWrite pending = get(at);
-      if (pending != null) {
-        answer(at, 1, how.apply(pending), ended);
-      }
-    }
-    vouchedFrom = id;
+  /** Whether any write may be stored, or may yet be. */
+  boolean anyMaybeStored() {
+    return byFirstId.values().stream()
+        .flatMap(batch -> Arrays.stream(batch.writes))
+        .anyMatch(pending -> pending != null && pending.maybeStored());
   }
 
   /** Gives up on every write that was first sent no later than the given time. */

@@ -5,6 +5,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param agents null unless the shard is an external store's and has a standby. Only the agent in
  *     charge answers, and every call that an agent serves is safe to repeat.
  */
-record Shard(Route route, @Nullable NodeGroup agents, Budget budget, WriteStream writes) {
-  static Shard open(Route route, @Nullable NodeGroup agents, ClientOptions options) {
+record Shard(
+    Route route,
+    @Nullable NodeGroup agents,
+    Budget budget,
+    WriteStream writes,
+    Consumer<Write> resending) {
+  static Shard open(Route route, @Nullable NodeGroup agents, ClientOptions options, String store) {
     Budget budget = new Budget(options);
-    return new Shard(route, agents, budget, new WriteStream(route, budget, options));
+    Consumer<Write> resending = write -> options.resends().resending(store, write);
+    return new Shard(
+        route, agents, budget, new WriteStream(route, budget, options, resending), resending);
   }
 
   /** Of two agents, a route to the one that answered last. */

@@ -63,7 +63,7 @@ public final class StoreClient {
     this.routes = routes;
     shards =
         IntStream.range(0, routes.shards())
-            .mapToObj(shard -> Shard.open(routes.route(shard), routes.agents(shard), options))
+            .mapToObj(shard -> Shard.open(routes.route(shard), routes.agents(shard), options, name))
             .toList();
     shardMap = new ShardMap(shards.size());
     deadline = options.deadline();
@@ -128,7 +128,7 @@ public final class StoreClient {
     }
     writer.awaitEarlier(subject);
     try (UploadValue pieces = UploadValue.of(value)) {
-      return new Upload(owner(subject).route(), deadline, row, pieces).run();
+      return new Upload(owner(subject), deadline, row, pieces).run();
     }
   }
 

@@ -137,7 +137,7 @@ final class StoreWriter {
 
   private Outcome upload(Shard shard, Write write) {
     try (UploadValue pieces = UploadValue.of(write.value())) {
-      return new Upload(shard.route(), deadline, write, pieces).run();
+      return new Upload(shard, deadline, write, pieces).run();
     } catch (IOException | InterruptedException | RuntimeException e) {
       return new Outcome.Unknown(e.toString());
     }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class Upload {
   private static final long ID = 1;
 
   private final Route route;
+  private final Consumer<Write> resending;
   private final Duration deadline;
   private final Write name;
   private final UploadValue value;
@@ -39,8 +41,9 @@ final class Upload {
   private @Nullable Deadline retryUntil;
 
   /** The value goes under the write's name. A value that cannot be read stores nothing. */
-  Upload(Route route, Duration deadline, Write name, UploadValue value) {
-    this.route = route;
+  Upload(Shard shard, Duration deadline, Write name, UploadValue value) {
+    route = shard.route();
+    resending = shard.resending();
     this.deadline = deadline;
     this.name = name;
     this.value = value;
@@ -95,7 +98,9 @@ final class Upload {
       } while (open && bytes.size() == UploadValue.PIECE_BYTES);
       // Until the stream's end is sent the node has no whole value, and so can store nothing.
       if (open) {
-        sendings.sent();
+        if (sendings.sent()) {
+          resending.accept(name);
+        }
         sender = sender.toBuilder().setResent(true).build();
         call.halfClose();
       }

@@ -13,6 +13,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class WriteStream {
 
   private final Route route;
   private final Budget budget;
+  private final Consumer<Write> resending;
   private final FlushSchedule schedule;
   private final Ticker ticker;
   private final long deadlineNanos;
@@ -58,7 +60,8 @@ final class WriteStream {
   private boolean crowded;
   private boolean closed;
 
-  WriteStream(Route route, Budget budget, ClientOptions options) {
+  WriteStream(Route route, Budget budget, ClientOptions options, Consumer<Write> resending) {
+    this.resending = resending;
     this.route = route;
     this.budget = budget;
     search = new PrimarySearch(route);
@@ -248,6 +251,15 @@ final class WriteStream {
   }
 
   private void flush(Call on, long nowNanos, boolean scheduled) {
+    Rejection asked = on.restartAsked;
+    if (asked != null) {
+      // A restart vouches that the shard has none of the writes that are sent again.
+      if (on.equals(call) && !sent.anyMaybeStored()) {
+        sender = Sendings.restarted(sender, asked);
+        retryAfter(Duration.ZERO);
+      }
+      return;
+    }
     if (!on.equals(call) || !on.started || (!on.caughtUp && !resend(on, nowNanos))) {
       return;
     }
@@ -280,7 +292,9 @@ final class WriteStream {
             .setSender(
                 sender.toBuilder().setSettledBelow(sent.settledBelow()).setResent(!on.caughtUp));
     for (PendingWrite pending : run.writes()) {
-      pending.sent();
+      if (pending.sent()) {
+        resending.accept(pending.write);
+      }
       batch.addWrites(pending.write.toMessage());
     }
     on.expect(nowNanos);
@@ -301,6 +315,9 @@ final class WriteStream {
     private boolean caughtUp;
 
     private int unansweredResends;
+
+    /** Set once the node has forgotten the sender. The stream then only waits for its answers. */
+    private @Nullable Rejection restartAsked;
 
     Call(Connection node) {
       this.node = node;
@@ -377,11 +394,14 @@ final class WriteStream {
     private @Nullable Rejection reject(WriteReply reply, List<PendingWrite> ended) {
       Rejection passing = null;
       for (Rejection rejection : reply.getRejectionsList()) {
-        if (Sendings.asksForRestart(rejection)) {
-          restartSender(rejection, ended);
-          return rejection;
-        }
         PendingWrite pending = sent.get(rejection.getId());
+        if (Sendings.asksForRestart(rejection)) {
+          restartAsked = rejection;
+          if (pending != null) {
+            pending.notReceived();
+          }
+          continue;
+        }
         // A write that has passed its deadline is gone, but its answer still shows progress.
         Outcome outcome =
             pending == null ? Outcomes.CLOSED : pending.rejected(node.node(), rejection);
@@ -392,13 +412,6 @@ final class WriteStream {
         }
       }
       return passing;
-    }
-
-    /** The node has forgotten the sender, and so the fate of the writes before this one. */
-    private void restartSender(Rejection first, List<PendingWrite> ended) {
-      sent.settleBelow(first.getId(), WriteStream.this::timedOut, ended);
-      sent.forEach(Sendings::notReceived);
-      sender = Sendings.restarted(sender, first);
     }
 
     private void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {

@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,10 +252,33 @@ class WritesTest {
 
     List.copyOf(node.writes).get(1).askForRestart(1);
 
-    assertThat(earlier.get()).isInstanceOf(Outcome.Unknown.class);
+    await().during(Duration.ofMillis(300)).until(() -> node.writes.size() == 2);
+    node.writes.element().refuse(Reason.ERASED, false);
+
+    assertThat(earlier.get()).isInstanceOf(Outcome.Erased.class);
     assertThat(doubted.get()).isEqualTo(Outcomes.ACCEPTED);
     assertThat(node.keys()).containsExactly("earlier", "doubted", "doubted");
-    assertThat(List.copyOf(node.writes).get(2).sender().getSettledBelow()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000_000})
+  void aListenerHearsOfEachResendThatFollowsAPossibleRefusal(int bytes) throws Exception {
+    FakeRows files = cluster.store("files", StoreKind.BLOB, new FakeRows());
+    Iterator<Consumer<FakeRows.Received>> answers =
+        List.<Consumer<FakeRows.Received>>of(
+                write -> write.turnAway(TurnedAway.Cause.OUTCOME_UNKNOWN),
+                write -> write.refuse(Reason.UNVERIFIED, false),
+                write -> write.turnAway(TurnedAway.Cause.NOT_PRIMARY),
+                FakeRows.Received::accept)
+            .iterator();
+    files.script = write -> answers.next().accept(write);
+    Queue<String> heard = new ConcurrentLinkedQueue<>();
+    ClientOptions options = OPTIONS.withResends((store, write) -> heard.add(store + write.key()));
+
+    Write write = Write.put("s", 1, "-k", zeros(bytes));
+    assertThat(cluster.client(options).store("files").write(write).get())
+        .isEqualTo(Outcomes.ACCEPTED);
+    assertThat(heard).containsExactly("files-k");
   }
 
   @Test

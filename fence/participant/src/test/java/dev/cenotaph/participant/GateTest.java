@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GateTest extends Scenario {
   @Test
@@ -45,6 +47,31 @@ class GateTest extends Scenario {
             tuple(Reason.FUTURE_GENERATION, 1L),
             tuple(Reason.MISSING_GENERATION, 1L));
     assertThat(batch.refused).hasSize(5).noneMatch(Refused::getAuditPending);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void auditsARefusalOnlyOnceTheStoreIsKnownToBeInCharge(boolean inCharge, boolean verified) {
+    authority.fence("gone");
+    Arrays.fill(authority.silent, !verified);
+    Batch batch = new Batch(new Row("gone", 1));
+    batch.inCharge = new CompletableFuture<>();
+    node.gate().write(batch);
+    pass(11_000);
+    Arrays.fill(authority.silent, false);
+    pass(10_000);
+    assertThat(authority.audited).isEmpty();
+
+    if (inCharge) {
+      batch.inCharge.complete(null);
+    } else {
+      batch.inCharge.completeExceptionally(new IllegalStateException("Replaced"));
+    }
+    pass(10_000);
+
+    assertThat(authority.audited).hasSize(inCharge ? 1 : 0);
+    assertThat(batch.refused).hasSize(inCharge ? 1 : 0);
+    assertThat(batch.turnedAway).hasSize(inCharge ? 0 : 1);
   }
 
   @Test

@@ -32,6 +32,7 @@ abstract class Scenario {
     final List<Refused> refused = new ArrayList<>();
     final List<Row> turnedAway = new ArrayList<>();
     CompletableFuture<Void> mayLand = CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> inCharge = CompletableFuture.completedFuture(null);
 
     Batch(Row... writes) {
       this.writes = List.of(writes);
@@ -51,6 +52,11 @@ abstract class Scenario {
     public CompletionStage<?> admit(List<Row> passed, long fencePosition) {
       admitted.addAll(passed);
       return mayLand.thenRun(() -> rows.addAll(passed));
+    }
+
+    @Override
+    public CompletionStage<?> confirmInCharge() {
+      return inCharge;
     }
 
     @Override

@@ -36,4 +36,18 @@ class ConfirmedReadsTest {
       assertThat(primary.store().primary()).isNull();
     }
   }
+
+  @Test
+  void aPrimaryThatNoFollowerConfirmsRefusesNothing(@TempDir Path dir) throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.QUEUE, TestNode.NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      shard.erased.add("ann");
+      assertThat(primary.write("ann", "k", TestNode.text(""))).isEqualTo(TestNode.REFUSED);
+      for (TestNode follower : shard.followers()) {
+        follower.close();
+      }
+
+      assertThat(primary.write("ann", "k", TestNode.text("")).name()).isEqualTo("NOT_PRIMARY");
+    }
+  }
 }

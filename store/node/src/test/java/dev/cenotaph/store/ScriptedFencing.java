@@ -93,9 +93,20 @@ final class ScriptedFencing implements Fencing, Gate {
             batch.turnAway(batch.writes(), "closed");
             return;
           }
-          batch.writes().stream()
-              .filter(write -> erased.contains(write.subject()))
-              .forEach(write -> batch.refuse(write, Refused.getDefaultInstance()));
+          List<W> dead =
+              batch.writes().stream().filter(write -> erased.contains(write.subject())).toList();
+          if (!dead.isEmpty()) {
+            batch
+                .confirmInCharge()
+                .whenComplete(
+                    (confirmed, replaced) -> {
+                      if (replaced == null) {
+                        dead.forEach(write -> batch.refuse(write, Refused.getDefaultInstance()));
+                      } else {
+                        batch.misdirected(dead);
+                      }
+                    });
+          }
           List<W> live = live(batch.writes());
           if (!live.isEmpty()) {
             batch.admit(live, erased.size());

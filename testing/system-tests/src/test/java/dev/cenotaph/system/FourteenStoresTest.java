@@ -10,21 +10,30 @@ import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.client.Write;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowsGrpc;
+import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.system.TestCluster.Answer;
+import io.grpc.ManagedChannel;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -207,5 +216,30 @@ class FourteenStoresTest {
     assertThat(cluster.audit("careful", "write_refused")).hasSize(2);
     assertThat(cluster.look(path("careful")).text("erased")).isEqualTo("false");
     assertThat(cluster.count("ledger-0", "careful")).isZero();
+  }
+
+  @Test
+  void aRefusedWriteThatIsSentAgainHasOneEvent() throws Exception {
+    cluster.erase("resent");
+    String node = cluster.layout.spec(primaries.get(0)).rpc();
+    ManagedChannel channel = Channels.client(node, cluster.tokens.writer(), null);
+    WriteBatch.Builder batch = WriteBatch.newBuilder().setFirstId(1);
+    batch.addWritesBuilder().setSubject("resent").setGeneration(1).setKey("k");
+    Set<Long> answers = new HashSet<>();
+    try {
+      for (boolean resent : List.of(false, true)) {
+        batch.getSenderBuilder().setId(7).setStartedAtMs(1).setResent(resent);
+        var stream = RowsGrpc.newBlockingV2Stub(channel).write();
+        stream.write(batch.build());
+        Refused refused = stream.read(1, TimeUnit.MINUTES).getRejections(0).getRefused();
+        assertThat(refused.getRefusal().getSubject()).isEqualTo("resent");
+        answers.add(refused.getRefusal().getSequence());
+      }
+    } finally {
+      channel.shutdownNow();
+    }
+
+    KnownBug.expectedToFail(
+        "known-34", () -> assertThat(answers).as("the events named").hasSize(1));
   }
 }

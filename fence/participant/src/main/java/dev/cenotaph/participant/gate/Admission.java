@@ -8,6 +8,7 @@ import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.saga.SweepBudget;
 import dev.cenotaph.participant.saga.SweepCounts;
 import dev.cenotaph.protocol.v1.Refusal;
+import dev.cenotaph.protocol.v1.Refused;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -82,14 +84,16 @@ public final class Admission {
     loop.checkOnLoop();
     List<W> passed = new ArrayList<>(batch.writes().size());
     List<CompletableFuture<?>> open = new ArrayList<>(1);
+    Refusing<W> refusing = new Refusing<>(batch);
     for (W write : batch.writes()) {
       Refusal.Builder objection = judge.objection(write);
       if (objection == null) {
         passed.add(write);
       } else {
-        open.add(refuse(batch, write, objection));
+        open.add(refusing.add(write, objection));
       }
     }
+    refusing.start();
     if (!passed.isEmpty()) {
       long admittedAt = loop.nanos();
       CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();
@@ -103,9 +107,11 @@ public final class Admission {
   <W extends Claim> CompletableFuture<?> refuseUnverified(Writes<W> batch) {
     loop.checkOnLoop();
     List<CompletableFuture<?>> open = new ArrayList<>();
+    Refusing<W> refusing = new Refusing<>(batch);
     for (W write : batch.writes()) {
-      open.add(refuse(batch, write, judge.unverified(write)));
+      open.add(refusing.add(write, judge.unverified(write)));
     }
+    refusing.start();
     return allOf(open);
   }
 
@@ -172,27 +178,67 @@ public final class Admission {
         refusal, saved -> audited.complete(null), () -> loop.schedule(AFTER_LOST_AUDIT, again));
   }
 
-  private <W extends Claim> CompletableFuture<?> refuse(
-      Writes<W> batch, W write, Refusal.Builder refusal) {
-    CompletableFuture<Void> answered = new CompletableFuture<>();
-    long number = refusals++;
-    Runnable lost =
-        () -> {
-          unrecorded.remove(number);
-          batch.turnAway(List.of(write), "The node cannot record a refusal");
-          answered.complete(null);
-        };
-    unrecorded.put(number, lost);
-    audit.add(
-        refusal,
-        refused -> {
-          unrecorded.remove(number);
-          refusedWrites.increment();
-          batch.refuse(write, refused);
-          answered.complete(null);
-        },
-        lost);
-    return answered;
+  /** One batch's refusals. They are audited once its store has confirmed that it is in charge. */
+  private final class Refusing<W extends Claim> {
+    private final Writes<W> batch;
+    private final List<Consumer<Boolean>> waiting = new ArrayList<>();
+
+    Refusing(Writes<W> batch) {
+      this.batch = batch;
+    }
+
+    CompletableFuture<?> add(W write, Refusal.Builder refusal) {
+      CompletableFuture<Void> answered = new CompletableFuture<>();
+      long number = refusals++;
+      Consumer<Runnable> answer =
+          how -> {
+            unrecorded.remove(number);
+            how.run();
+            answered.complete(null);
+          };
+      Runnable lost =
+          () ->
+              answer.accept(
+                  () -> batch.turnAway(List.of(write), "The node cannot record a refusal"));
+      Consumer<Refused> recorded =
+          refused -> {
+            refusedWrites.increment();
+            answer.accept(() -> batch.refuse(write, refused));
+          };
+      unrecorded.put(number, lost);
+      waiting.add(
+          inCharge -> {
+            if (inCharge) {
+              audit.add(refusal, recorded, lost);
+            } else {
+              answer.accept(() -> batch.misdirected(List.of(write)));
+            }
+          });
+      return answered;
+    }
+
+    void start() {
+      if (waiting.isEmpty()) {
+        return;
+      }
+      CompletableFuture<Boolean> inCharge =
+          batch.confirmInCharge().handle((yes, no) -> no == null).toCompletableFuture();
+      if (inCharge.isDone()) {
+        proceed(inCharge.join());
+      } else {
+        inCharge.thenAccept(
+            confirmed ->
+                loop.execute(
+                    () -> {
+                      proceed(confirmed);
+                      audit.flush();
+                    }));
+      }
+    }
+
+    private void proceed(boolean inCharge) {
+      waiting.forEach(refusal -> refusal.accept(inCharge));
+    }
   }
 
   private static CompletableFuture<?> allOf(List<CompletableFuture<?>> futures) {

@@ -59,7 +59,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
         call(client),
         NetworkThread.current(),
         writeStreams,
-        shard -> shares.of(token, shard));
+        shard -> shares.open(token, shard));
   }
 
   @Override

@@ -18,7 +18,8 @@ record SingleWrite(
   static CompletableFuture<Optional<Rejection>> submit(
       Requests requests, BooleanSupplier tokenStands, Write write) {
     SingleWrite single = new SingleWrite(requests, tokenStands, new CompletableFuture<>());
-    new StreamWriters(requests.router()).write(List.of(write), true, single);
+    Router router = requests.router();
+    router.writer(router.shardOf(write.subject())).write(List.of(write), single);
     return single.outcome;
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.api;
 
-import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.Write;
 import java.util.ArrayList;
@@ -19,21 +18,21 @@ final class StreamWriters {
   }
 
   /**
-   * A batch that should all be of one shard is routed whole, so that no subject is hashed twice.
-   * The copy turns away any write that is not its own.
+   * The writes by shard. A batch that should all be of one shard is routed whole, so that no
+   * subject is hashed twice. The copy turns away any write that is not its own.
    */
-  void write(List<Write> writes, boolean oneShard, Outcomes outcomes) {
+  Map<Integer, List<Write>> route(List<Write> writes, boolean oneShard) {
     if (oneShard) {
-      writer(router.shardOf(writes.get(0).subject())).write(writes, outcomes);
-    } else if (!router.needsShard()) {
-      writer(router.node().copies().get(0).shard()).write(writes, outcomes);
-    } else {
-      Map<Integer, List<Write>> groups = new HashMap<>();
-      for (Write write : writes) {
-        groups.computeIfAbsent(router.shardOf(write.subject()), s -> new ArrayList<>()).add(write);
-      }
-      groups.forEach((shard, group) -> writer(shard).write(group, outcomes));
+      return Map.of(router.shardOf(writes.get(0).subject()), writes);
     }
+    if (!router.needsShard()) {
+      return Map.of(router.node().copies().get(0).shard(), writes);
+    }
+    Map<Integer, List<Write>> groups = new HashMap<>();
+    for (Write write : writes) {
+      groups.computeIfAbsent(router.shardOf(write.subject()), s -> new ArrayList<>()).add(write);
+    }
+    return groups;
   }
 
   /** Lets the stream go on with new writers, since its client is to send nothing again. */
@@ -41,7 +40,7 @@ final class StreamWriters {
     byShard.clear();
   }
 
-  private ShardWriter writer(int shard) {
+  ShardWriter writer(int shard) {
     return byShard.computeIfAbsent(shard, router::writer);
   }
 }

@@ -20,7 +20,9 @@ import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -55,9 +57,6 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   /** One stream must not fill the gate. A client with the default options stays below this. */
   private static final long MAX_UNANSWERED_BYTES = Settings.DEFAULT.memoryBytes() * 5 / 8;
 
-  /** What the gate charges a write beyond its length. */
-  private static final int WRITE_BYTES = 256;
-
   private static final TurnedAway TOO_MUCH_IN_FLIGHT =
       Messages.turnedAway(
           TurnedAway.Cause.OVERLOADED, "This stream or its token has too many writes in flight");
@@ -73,7 +72,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   // Guarded by this.
   private final Deque<WriteReply.Builder> unsent = new ArrayDeque<>();
-  private WriteShares.@Nullable Share share;
+  private final Map<Integer, WriteShares.Share> shareByShard = new HashMap<>();
   private long unanswered;
   private long unansweredBytes;
   private long chargedUnits;
@@ -124,7 +123,6 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       namesSender = batch.hasSender();
     }
     List<Write> writes = new ArrayList<>(batch.getWritesCount());
-    long bytes = 0;
     long id = batch.getFirstId();
     Sender from = batch.hasSender() ? batch.getSender() : null;
     for (Mutation mutation : batch.getWritesList()) {
@@ -134,11 +132,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
         reject(List.of(write), Messages.GENERATION_TOO_HIGH);
       } else {
         writes.add(write);
-        bytes += WRITE_BYTES + mutation.getValue().size();
       }
     }
     if (!writes.isEmpty()) {
-      submit(writes, bytes, batch.hasSender());
+      writers.route(writes, batch.hasSender()).forEach(this::submit);
     }
     if (!pauseIfBehind()) {
       client.request(1);
@@ -196,19 +193,18 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     answered(writes.size());
   }
 
-  private void submit(List<Write> writes, long bytes, boolean oneShard) {
+  private void submit(int shard, List<Write> writes) {
+    long bytes = ChargedOutcomes.bytes(writes);
+    WriteShares.Share share;
     synchronized (this) {
-      if (share == null) {
-        // The Java client has a stream for each shard. One that mixes them is charged to its first.
-        share = shares.apply(requests.router().shardOf(writes.get(0).subject()));
-      }
+      share = shareByShard.computeIfAbsent(shard, shares::apply);
       if (unansweredBytes >= MAX_UNANSWERED_BYTES || !share.take(bytes)) {
         reject(writes, TOO_MUCH_IN_FLIGHT);
         return;
       }
       unansweredBytes += bytes;
     }
-    writers.write(writes, oneShard, this);
+    writers.writer(shard).write(writes, new ChargedOutcomes(share, this));
   }
 
   /** Answers writes that were never submitted, and so hold no bytes. */
@@ -216,8 +212,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     long others = unansweredBytes;
     unansweredBytes = 0;
     turnedAway(writes, why);
-    unansweredBytes = others;
-    release(unanswered == 0 ? others : 0);
+    unansweredBytes = unanswered == 0 ? 0 : others;
   }
 
   private void addRun(long firstId, long count) {
@@ -242,17 +237,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
 
   /** The writes are taken to be of average size, which saves keeping each one's. */
   private void answered(int writes) {
-    release(unansweredBytes * writes / Math.max(1, unanswered));
+    unansweredBytes -= unansweredBytes * writes / Math.max(1, unanswered);
     unanswered -= writes;
     charge();
     wakeSender();
-  }
-
-  private void release(long bytes) {
-    unansweredBytes -= bytes;
-    if (share != null && bytes > 0) {
-      share.release(bytes);
-    }
   }
 
   private void charge() {
@@ -329,7 +317,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   private synchronized void end() {
-    release(unansweredBytes);
+    shareByShard.values().forEach(share -> share.release(Long.MAX_VALUE));
     ended = true;
     unsent.clear();
   }

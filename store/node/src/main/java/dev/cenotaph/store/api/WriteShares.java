@@ -1,39 +1,71 @@
 package dev.cenotaph.store.api;
 
 import dev.cenotaph.participant.Settings;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** Keeps part of each gate's memory from any one token, however many streams it opens. */
+/**
+ * Keeps part of each gate's memory free, however many streams and tokens want it. Together they may
+ * hold seven eighths. Beyond that a token may hold half of what the others leave.
+ */
 final class WriteShares {
-  static final long BYTES = Settings.DEFAULT.memoryBytes() * 7 / 8;
+  private static final long MEMORY_BYTES = Settings.DEFAULT.memoryBytes();
+  static final long BYTES = MEMORY_BYTES * 7 / 8;
 
-  private record Key(String token, int shard) {}
+  /** What the tokens have in flight for one shard. */
+  private static final class Pool {
+    private final Map<String, Held> byToken = new HashMap<>();
+    private long total;
+  }
 
-  /** What one token's streams have in flight for one shard. */
+  private static final class Held {
+    private long bytes;
+  }
+
+  /** What one stream has in flight for one shard. */
   static final class Share {
-    private final AtomicLong held = new AtomicLong();
+    private final Pool pool;
+    private final Held token;
+    private long bytes;
 
-    /** An empty share takes a batch of any size, which could otherwise never pass. */
-    boolean take(long bytes) {
-      long before = held.getAndAdd(bytes);
-      if (before > 0 && before + bytes > BYTES) {
-        release(bytes);
-        return false;
-      }
-      return true;
+    private Share(Pool pool, Held token) {
+      this.pool = pool;
+      this.token = token;
     }
 
-    void release(long bytes) {
-      held.addAndGet(-bytes);
+    boolean take(long more) {
+      synchronized (pool) {
+        long others = pool.total - token.bytes;
+        if (token.bytes + more > Math.max(BYTES - others, (MEMORY_BYTES - others) / 2)) {
+          return false;
+        }
+        add(more);
+        return true;
+      }
+    }
+
+    /** Gives back up to so much. */
+    void release(long fewer) {
+      synchronized (pool) {
+        add(-Math.min(fewer, bytes));
+      }
+    }
+
+    private void add(long change) {
+      bytes += change;
+      token.bytes += change;
+      pool.total += change;
     }
   }
 
   /** Bounded by the limits on tokens and shards. */
-  private final Map<Key, Share> shares = new ConcurrentHashMap<>();
+  private final Map<Integer, Pool> pools = new ConcurrentHashMap<>();
 
-  Share of(String token, int shard) {
-    return shares.computeIfAbsent(new Key(token, shard), key -> new Share());
+  Share open(String token, int shard) {
+    Pool pool = pools.computeIfAbsent(shard, first -> new Pool());
+    synchronized (pool) {
+      return new Share(pool, pool.byToken.computeIfAbsent(token, first -> new Held()));
+    }
   }
 }

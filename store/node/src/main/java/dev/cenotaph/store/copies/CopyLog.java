@@ -237,6 +237,13 @@ public final class CopyLog implements FeedSource, AutoCloseable {
         : CompletableFuture.failedFuture(new NotPrimaryException());
   }
 
+  /** The same, but an only copy does not wait for the authority, whose silence it must report. */
+  public CompletableFuture<Void> confirmUnlessAlone() {
+    return role == null && sole != null
+        ? CompletableFuture.completedFuture(null)
+        : confirmPrimary();
+  }
+
   /** The node that leads, as far as this copy can tell. */
   public @Nullable String primary() {
     CopyRole now = role;

@@ -11,13 +11,24 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.log.Append;
 import dev.cenotaph.store.log.GroupCommit;
+import dev.cenotaph.store.replication.NotPrimaryException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 
-/** A client's writes on their way through the gate and into the log. */
-public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, Repeats repeats)
+/**
+ * A client's writes on their way through the gate and into the log.
+ *
+ * @param leading confirms that no other copy has taken over
+ */
+public record ClientBatch(
+    List<Write> writes,
+    Answers answers,
+    GroupCommit log,
+    Repeats repeats,
+    Supplier<CompletableFuture<Void>> leading)
     implements Writes<Write> {
   /** A staged value is charged too, which bounds how many of them can wait. */
   @Override
@@ -59,6 +70,18 @@ public record ClientBatch(List<Write> writes, Answers answers, GroupCommit log, 
   @Override
   public void turnAway(List<Write> unjudged, String why) {
     answers.turnAway(unjudged, TurnedAway.Cause.OVERLOADED, why);
+  }
+
+  @Override
+  public CompletionStage<?> confirmInCharge() {
+    return log.isClosed()
+        ? CompletableFuture.failedFuture(new NotPrimaryException())
+        : leading.get();
+  }
+
+  @Override
+  public void misdirected(List<Write> unjudged) {
+    answers.notPrimary(unjudged);
   }
 
   private record Admitted(

@@ -108,7 +108,12 @@ public final class WritableCopy implements NodeRole {
     if (log == null || log.isClosed()) {
       answers.notPrimary(sound);
     } else {
-      now.store().fencing().gate().write(new ClientBatch(sound, answers, log, now.repeats(log)));
+      now.store()
+          .fencing()
+          .gate()
+          .write(
+              new ClientBatch(
+                  sound, answers, log, now.repeats(log), now.log()::confirmUnlessAlone));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.store.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Json;
@@ -29,7 +30,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +81,27 @@ class RoutingTest {
         .containsExactly(1L, 0L, 0L);
     assertThatThrownBy(() -> rpc.countEach(held.addSubjects(of(1)).build()))
         .hasMessageContainingAll("ABORTED", "other:2");
+  }
+
+  @Test
+  void aStreamThatMixesShardsIsChargedToEach() throws Exception {
+    start(QUEUE);
+    node.copy(2).holding = true;
+    Mutation write = batch(2).getWrites(0);
+    WriteBatch many =
+        WriteBatch.newBuilder().addAllWrites(Collections.nCopies(40_000, write)).build();
+    int fitting = Math.toIntExact(WriteShares.BYTES / (40_000 * 256L));
+    for (int i = 0; i < fitting - 1; i++) {
+      var mixing = rpc.write();
+      assertThat(causeOf(mixing, batch(0))).isNull();
+      mixing.write(many);
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> node.copy(2).held.size() == fitting - 1);
+    node.copy(2).holding = false;
+
+    var more = rpc.write();
+    more.write(many.toBuilder().addAllWrites(Collections.nCopies(25_000, write)).build());
+    assertThat(more.read().getRejections(0).getTurnedAway().getCause()).isEqualTo(Cause.OVERLOADED);
   }
 
   @Test

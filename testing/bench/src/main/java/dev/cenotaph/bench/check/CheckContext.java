@@ -16,6 +16,7 @@ record CheckContext(
     Values values,
     List<Outage> outages,
     List<Disturbance> disturbances,
+    boolean countsResends,
     Findings findings) {
   CheckContext(Manifest manifest) {
     this(
@@ -27,6 +28,7 @@ record CheckContext(
         new Values(manifest.workload().writes()),
         manifest.outages(),
         manifest.disturbances(),
+        manifest.countsResends(),
         new Findings());
   }
 

@@ -7,6 +7,7 @@ import dev.cenotaph.bench.history.Event.Audited;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
+import dev.cenotaph.bench.history.Event.Resent;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Disturbance;
 import java.util.ArrayList;
@@ -64,26 +65,31 @@ record RefusalRules(CheckContext context, Timeline timeline) {
   }
 
   /**
-   * A write whose answer was lost may have been refused, once. One that the client may have sent
-   * again may have been refused each time, and the app hears of the last at most. A refusal must be
+   * A write whose answer was lost may have been refused, once. One that met a fault may also have
+   * been refused once for each time that the client reported sending it again. A refusal must be
    * deserved even if nobody heard it.
    */
   private void blameUnanswered(Iterable<Audited> unclaimed, List<Event> events) {
     Multiset<Cause> unanswered = HashMultiset.create();
-    Set<Cause> resent = new HashSet<>();
+    Multiset<Cause> resends = HashMultiset.create();
+    Set<Cause> disturbed = new HashSet<>();
     for (Event event : events) {
       if (event instanceof Write write) {
         Cause cause = new Cause(write.store(), write.generation());
         unanswered.add(cause, write.outcome() == Outcome.UNKNOWN ? 1 : 0);
         if (mayHaveBeenResent(write)) {
-          resent.add(cause);
+          disturbed.add(cause);
         }
+      } else if (event instanceof Resent resent) {
+        resends.add(new Cause(resent.store(), resent.generation()));
       }
     }
     for (Audited audited : unclaimed) {
       Refusal refusal = audited.refusal();
       Cause cause = new Cause(context.stores().storeOf(refusal.node()), refusal.observed());
-      if (!resent.contains(cause) && !unanswered.remove(cause)) {
+      boolean resent =
+          disturbed.contains(cause) && (!context.countsResends() || resends.remove(cause));
+      if (!resent && !unanswered.remove(cause)) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
       } else if (!deserved(refusal, Event.NEVER)) {
         report(Violation.LIVE_WRITE_REFUSED, refusal, audited);

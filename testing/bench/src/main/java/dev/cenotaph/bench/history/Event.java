@@ -51,6 +51,9 @@ public sealed interface Event {
     }
   }
 
+  /** The client sent a write again, after a sending that the gate may have refused. */
+  record Resent(int subject, int store, long generation) implements Event {}
+
   /** A refusal's identity and content, which the client and the audit log must agree on. */
   record Refusal(
       int node, long bootId, long sequence, Reason reason, long expected, long observed) {}

@@ -18,6 +18,7 @@ import dev.cenotaph.bench.history.Event.Listed;
 import dev.cenotaph.bench.history.Event.Outcome;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
+import dev.cenotaph.bench.history.Event.Resent;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Sealed;
 import dev.cenotaph.bench.history.Event.Served;
@@ -30,7 +31,7 @@ import java.util.List;
 
 /**
  * An event on disk: a letter, the subject, then its fields, all as varints. Format 1 has W and N
- * where format 2 has w and n, which have a field more.
+ * where format 2 has w and n, which have a field more. Format 3 adds Q.
  */
 final class EventCodec {
   /** No event takes more. */
@@ -66,6 +67,8 @@ final class EventCodec {
       put(out, 'F', e.subject());
       put(out, e.refusal());
       put(out, e.doneUs());
+    } else if (event instanceof Resent e) {
+      put(out, 'Q', e.subject(), e.store(), e.generation());
     } else if (event instanceof Audited e) {
       put(out, 'A', e.subject());
       put(out, e.refusal());
@@ -134,6 +137,7 @@ final class EventCodec {
               in.readInt64(),
               in.readInt64());
       case 'F' -> new Refused(subject, readRefusal(in), in.readInt64());
+      case 'Q' -> new Resent(subject, in.readInt32(), in.readInt64());
       case 'A' -> new Audited(subject, readRefusal(in));
       case 'E' ->
           new Erase(subject, in.readInt64(), in.readInt64(), in.readInt64(), in.readInt64());

@@ -18,7 +18,7 @@ public record Manifest(
     ClusterMap cluster,
     List<Outage> outages,
     List<Disturbance> disturbances) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** A time throughout which a node certainly could not hear from the authority. */
   public record Outage(String node, long fromUs, long toUs) {}
@@ -29,8 +29,13 @@ public record Manifest(
   public Manifest {
     if (format == 1) {
       disturbances = List.of();
-    } else {
+    } else if (format != 2) {
       Formats.check(format, FORMAT);
     }
+  }
+
+  /** Whether the history has an {@link Event.Resent} for each resend. */
+  public boolean countsResends() {
+    return format >= 3;
   }
 }

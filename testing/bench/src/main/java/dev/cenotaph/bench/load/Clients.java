@@ -2,6 +2,7 @@ package dev.cenotaph.bench.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.cenotaph.bench.history.Event.Resent;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
@@ -42,8 +43,16 @@ public final class Clients implements Writer.Sink, AutoCloseable {
   public Clients(ClusterFile cluster, Run run) {
     stores = run.stores;
     dial = Channels.clients(cluster.tokens().writer(), cluster.caPem());
+    ClientOptions recording =
+        ClientOptions.DEFAULT.withResends(
+            (store, write) ->
+                run.history.add(
+                    new Resent(
+                        run.names.subjectNumber(write.subject()),
+                        stores.number(store),
+                        write.generation())));
     apps =
-        Stream.generate(() -> new CenotaphClient(cluster, cluster.tokens().writer()))
+        Stream.generate(() -> new CenotaphClient(cluster, cluster.tokens().writer(), recording))
             .limit(run.workload.writes().clients() + 1L)
             .toList();
     storesByApp =

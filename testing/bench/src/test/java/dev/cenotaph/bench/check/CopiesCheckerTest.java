@@ -15,15 +15,14 @@ import dev.cenotaph.bench.history.Event.JobDone;
 import dev.cenotaph.bench.history.Event.JobTaken;
 import dev.cenotaph.bench.history.Event.Refusal;
 import dev.cenotaph.bench.history.Event.Refused;
+import dev.cenotaph.bench.history.Event.Resent;
 import dev.cenotaph.bench.history.Event.Row;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Disturbance;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.workload.Stores;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +35,8 @@ class CopiesCheckerTest extends TinyHistories {
   CopiesCheckerTest() {
     super(COPIED.cluster());
   }
+
+  private static final Resent RESENT = new Resent(ANN, SEARCH, 1);
 
   @Test
   void overlappingWritesOfOneStreamApplyInOrder() throws IOException {
@@ -156,25 +157,38 @@ class CopiesCheckerTest extends TinyHistories {
     Row row = row(SEARCH, write);
     disturbances.add(new Disturbance(LOG, 0, 100));
     disturbances.add(new Disturbance(SEARCH, 21, 100));
-    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, audited(FIRST, 1));
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, RESENT, audited(FIRST, 1));
     disturbances.add(new Disturbance(SEARCH, 15, 100));
-    passes(write, row, audited(FIRST, 1), audited(FIRST, 2), audited(SECOND, 1));
-    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, audited(FIRST, 1), audited(FIRST, 1));
+    passes(
+        write,
+        row,
+        RESENT,
+        RESENT,
+        RESENT,
+        audited(FIRST, 1),
+        audited(FIRST, 2),
+        audited(SECOND, 1));
+    breaks(
+        Violation.AUDIT_WITHOUT_REFUSAL,
+        write,
+        row,
+        RESENT,
+        RESENT,
+        audited(FIRST, 1),
+        audited(FIRST, 1));
   }
 
   @Test
-  void oneWriteDoesNotExplainMoreRefusalsThanItCanHaveHadSendings() throws IOException {
+  void oneWriteDoesNotExplainMoreRefusalsThanItHadSendings() throws IOException {
     Write write = write(SEARCH, 1, 10, ACCEPTED);
+    Row row = row(SEARCH, write);
     disturbances.add(new Disturbance(SEARCH, 0, 100));
-    List<Event> events = new ArrayList<>(List.of(write, row(SEARCH, write)));
-    passes(events.toArray(Event[]::new));
-    // The write was answered within 10 microseconds.
-    for (int sequence = 1; sequence <= 1000; sequence++) {
-      events.add(audited(FIRST, sequence));
-    }
-
-    KnownBug.expectedToFail(
-        "known-34", () -> breaks(Violation.AUDIT_WITHOUT_REFUSAL, events.toArray(Event[]::new)));
+    Audited first = audited(FIRST, 1);
+    passes(write, row, RESENT, first);
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, first);
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, RESENT, first, audited(FIRST, 2));
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, new Resent(ANN, LOG, 1), first);
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, row, new Resent(ANN, SEARCH, 3), first);
   }
 
   @Test
@@ -182,8 +196,8 @@ class CopiesCheckerTest extends TinyHistories {
     Write write = write(SEARCH, 1, 10, ACCEPTED);
     Audited erased = new Audited(ANN, new Refusal(FIRST, -5, 1, Reason.ERASED, 2, 1));
     disturbances.add(new Disturbance(SEARCH, 0, 100));
-    passes(write, ERASE, INTENT, erased);
-    breaks(Violation.LIVE_WRITE_REFUSED, write, row(SEARCH, write), erased);
+    passes(write, RESENT, ERASE, INTENT, erased);
+    breaks(Violation.LIVE_WRITE_REFUSED, write, row(SEARCH, write), RESENT, erased);
   }
 
   @Test
@@ -193,7 +207,11 @@ class CopiesCheckerTest extends TinyHistories {
     Refused refused = new Refused(ANN, audited(FIRST, 1).refusal(), 20);
     passes(write(SEARCH, 1, 10, REFUSED), refused, audited(FIRST, 1));
     breaks(
-        Violation.REFUSAL_NOT_AUDITED, write(SEARCH, 1, 10, REFUSED), refused, audited(SECOND, 1));
+        Violation.REFUSAL_NOT_AUDITED,
+        write(SEARCH, 1, 10, REFUSED),
+        RESENT,
+        refused,
+        audited(SECOND, 1));
   }
 
   private static Write overwrite(long id, long sentUs, long doneUs, int stream) {

@@ -59,7 +59,9 @@ final class SimWrites implements Writes<Write>, Outcomes {
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
     admitting.run();
 
-    return new ClientBatch(writes, new Answers(this), log, repeats).admit(admitted, fencePosition);
+    return new ClientBatch(
+            writes, new Answers(this), log, repeats, () -> CompletableFuture.completedFuture(null))
+        .admit(admitted, fencePosition);
   }
 
   @Override

@@ -1,0 +1,45 @@
+package dev.cenotaph.store.api;
+
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.Write;
+import java.util.List;
+
+/** Passes on the outcomes of writes that hold part of a share, and gives that back. */
+record ChargedOutcomes(WriteShares.Share share, Outcomes told) implements Outcomes {
+  /** What the gate charges a write beyond its length. */
+  private static final int WRITE_BYTES = 256;
+
+  static long bytes(List<Write> writes) {
+    long bytes = 0;
+    for (Write write : writes) {
+      bytes += WRITE_BYTES + write.subject().length() + write.key().length();
+      bytes += write.value() == null ? 0 : write.value().size();
+    }
+    return bytes;
+  }
+
+  @Override
+  public boolean permitted() {
+    return told.permitted();
+  }
+
+  @Override
+  public void accepted(List<Write> writes) {
+    share.release(bytes(writes));
+    told.accepted(writes);
+  }
+
+  @Override
+  public void refused(Write write, Refused refused) {
+    share.release(bytes(List.of(write)));
+    told.refused(write, refused);
+  }
+
+  @Override
+  public void turnedAway(List<Write> writes, TurnedAway why) {
+    share.release(bytes(writes));
+    told.turnedAway(writes, why);
+  }
+}

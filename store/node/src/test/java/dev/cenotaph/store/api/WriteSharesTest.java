@@ -1,0 +1,27 @@
+package dev.cenotaph.store.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.participant.Settings;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteSharesTest {
+  private static final int BATCH_BYTES = 64 << 10;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 30})
+  void tokensThatTakeAllTheyCanLeaveRoomForAnother(int tokens) {
+    WriteShares shares = new WriteShares();
+    long held = 0;
+    for (int token = 0; token < tokens; token++) {
+      while (shares.open("greedy-" + token, 0).take(BATCH_BYTES)) {
+        held += BATCH_BYTES;
+      }
+    }
+
+    assertThat(held).isBetween(WriteShares.BYTES, Settings.DEFAULT.memoryBytes() - BATCH_BYTES);
+    assertThat(shares.open("modest", 0).take(BATCH_BYTES / 2)).isTrue();
+    assertThat(shares.open("greedy-0", 1).take(WriteShares.BYTES)).isTrue();
+  }
+}
