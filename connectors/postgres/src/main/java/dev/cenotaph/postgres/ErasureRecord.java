@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,14 @@ final class ErasureRecord implements Closeable {
 
   private static final String NEW_ROWS =
       "SELECT to_jsonb(k) FROM w, cenotaph.%s k WHERE %s AND k.xmin = pg_current_xact_id_if_assigned()::xid";
+
+  private static final String FROM_A_SEQUENCE =
+      """
+      SELECT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = ?::bigint AND attname = ANY (?::text[])
+        AND (attidentity <> '' OR EXISTS (
+          SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+          JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
+          WHERE adrelid = a.attrelid AND adnum = a.attnum)))""";
 
   private static final String ADVANCE =
       """
@@ -98,11 +108,7 @@ final class ErasureRecord implements Closeable {
 
   /** Inside the transaction that has just recorded the targets' keys. */
   synchronized void add(Sql sql, Schema schema, Targets targets) throws SQLException, IOException {
-    List<KeyForm> loose =
-        schema.viaLinks().stream()
-            .filter(link -> !schema.enforced(link))
-            .map(Link.Via::form)
-            .toList();
+    List<KeyForm> loose = worthRecalling(sql, schema);
     if (loose.isEmpty() && !keepsRows(schema)) {
       return;
     } else if (closed) {
@@ -119,6 +125,26 @@ final class ErasureRecord implements Closeable {
       throw e.getCause();
     }
     sql.run(ADVANCE, id, Objects.requireNonNull(file).end());
+  }
+
+  /**
+   * A restore rewinds sequences. A joined row that takes its key from one is written before its
+   * owner's row, so it would be refused if that key came back.
+   */
+  private static List<KeyForm> worthRecalling(Sql sql, Schema schema) throws SQLException {
+    List<KeyForm> forms = new ArrayList<>();
+    Set<String> counted = new HashSet<>();
+    for (Link.Via link : schema.viaLinks()) {
+      if (!schema.enforced(link)) {
+        forms.add(link.form());
+        Object columns = link.columns().stream().map(Column::name).toArray(String[]::new);
+        if (sql.holds(FROM_A_SEQUENCE, link.table().oid, columns)) {
+          counted.add(link.form().kind());
+        }
+      }
+    }
+    forms.removeIf(form -> counted.contains(form.kind()));
+    return forms;
   }
 
   /** Notes when the targets were erased, unless that is known. */

@@ -45,7 +45,7 @@ final class FenceScript {
         + new KeyHolders(schema, table).functions()
         + FormerKeys.functions(table)
         + LooseRows.functions(table)
-        + UndatedRows.functions(table)
+        + UndatedRows.functions(table, gainsStamp())
         + """
         INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
         %s,

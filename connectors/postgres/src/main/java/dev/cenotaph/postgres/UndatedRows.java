@@ -69,28 +69,31 @@ final class UndatedRows {
   }
 
   /** The table's own parts of find_undated() and date_rows(). */
-  static String functions(PersonalTable table) {
+  static String functions(PersonalTable table, boolean gainsStamp) {
     return forEachLink(table, "find_undated", "name, regclass", UndatedRows::find)
         + forEachLink(table, "date_rows", "name, text, bigint, boolean", UndatedRows::date)
         + TableFunctions.function(
             table.object("find_heirs") + "(regclass, boolean) RETURNS void",
             "SET jit = off",
             "#variable_conflict use_column\nBEGIN\n"
-                + Quote.join(table.viaLinks(), "", UndatedRows::findHeirs)
+                + Quote.join(table.viaLinks(), "", link -> findHeirs(link, gainsStamp))
                 + "END");
   }
 
   /**
    * Notes the live subjects who have rows under a key that an erased one had. The arguments are a
    * partition or null, and whether to hide the rows. It reads all of them, if any key is recorded.
+   * Only an upgrade leaves them in view. Until then, a table with no stamps gave a reopened subject
+   * its own kept rows too.
    */
-  private static String findHeirs(Link.Via link) {
+  private static String findHeirs(Link.Via link, boolean gainsStamp) {
     Claims claims = new Claims();
     return """
         IF EXISTS (SELECT FROM cenotaph.key WHERE kind IN (%s)) THEN
           INSERT INTO cenotaph.undated_link AS u SELECT DISTINCT c.subject, c.generation, %d, '', k.subject, $2
           FROM %s t, LATERAL (SELECT * FROM cenotaph.key k WHERE %s OFFSET 0) k, LATERAL (%s) c
-          WHERE ($1 IS NULL OR t.tableoid = $1) AND c.standing AND c.subject <> k.subject AND %s
+          WHERE ($1 IS NULL OR t.tableoid = $1) AND c.standing AND %s
+            AND (c.subject <> k.subject OR (%b AND NOT $2 AND c.generation > k.generation))
           ON CONFLICT ON CONSTRAINT undated_link_pkey DO UPDATE SET hidden = u.hidden OR $2;
         END IF;
         """
@@ -100,7 +103,8 @@ final class UndatedRows {
             link.table().name,
             link.files("k", "t"),
             claims.of(link, "t"),
-            claims.isLive("c"));
+            claims.isLive("c"),
+            gainsStamp);
   }
 
   private static String forEachLink(

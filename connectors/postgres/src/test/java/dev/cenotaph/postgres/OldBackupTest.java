@@ -76,6 +76,28 @@ class OldBackupTest extends AttachedBank {
   }
 
   @Test
+  void aKeyFromTheJoinedTablesOwnSequenceIsFreeAgain() throws Exception {
+    add(
+        """
+        CREATE TABLE homes (id serial PRIMARY KEY, street text); GRANT ALL ON homes_id_seq TO app;
+        CREATE TABLE tenants (id text, home int REFERENCES homes)""",
+        """
+        {"name": "public.tenants", "subject": "id"},
+        {"name": "public.homes", "via": {"table": "public.tenants", "on": {"id": "home"}}}""");
+    String signUp =
+        "INSERT INTO homes (street) VALUES ('of %1$s'); INSERT INTO tenants VALUES ('%1$s', lastval())";
+    server.dump();
+    sql(app, signUp.formatted("cy"));
+    erase("cy");
+
+    restore();
+    erase("cy");
+    sql(app, signUp.formatted("di"));
+
+    assertThat(sql(app, "SELECT street FROM homes")).containsExactly("of di");
+  }
+
+  @Test
   void suchAKeyTakesNoRowFromItsHolderInTheBackupAndGivesNoneToTheNext() throws Exception {
     add(
         "CREATE TABLE letters (name text, body text); INSERT INTO letters VALUES ('name of ann', 'of ann'), ('name of bo', 'of bo')",

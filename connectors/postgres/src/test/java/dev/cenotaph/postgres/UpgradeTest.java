@@ -64,6 +64,25 @@ class UpgradeTest extends AttachedBank {
     }
   }
 
+  @Test
+  void aSubjectWhoCameBackToHerOwnKeptRowsIsInDoubtToo() throws Exception {
+    unwatched(
+        """
+        UPDATE cenotaph.fence SET generation = 3 WHERE subject = 'ann';
+        ALTER TABLE users DISABLE TRIGGER zzz_cenotaph;
+        INSERT INTO users (id, email, cenotaph_generation) VALUES ('ann', 'ann@x', 3);
+        ALTER TABLE users ENABLE ALWAYS TRIGGER zzz_cenotaph""");
+
+    new Attachment(config).attach();
+    open();
+
+    assertThat(server.sql("SELECT relation FROM cenotaph.undated WHERE subject = 'ann'"))
+        .contains("orders");
+    assertThatIOException()
+        .isThrownBy(() -> store.engine().sweep(List.of(new Target("ann", 2)), 9))
+        .withMessageContaining("cenotaph.undated");
+  }
+
   /** The app's statement might need those tables to end, and the server might not see that. */
   @Test
   void itHoldsNoneOfItsOwnTablesWhileItWaitsForAnApps() throws Exception {
