@@ -47,7 +47,9 @@ public interface RowEngine extends Closeable {
    */
   void snapshot(Path folder) throws IOException;
 
-  /** Reads all that is stored, and throws if any of it is damaged. Nothing else may be running. */
+  /**
+   * Reads all that is stored, and throws if any of it is damaged. A purge meanwhile may fail it.
+   */
   default void check() throws IOException {
     String cursor = "";
     do {

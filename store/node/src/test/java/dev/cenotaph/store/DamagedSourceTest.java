@@ -59,6 +59,32 @@ class DamagedSourceTest {
   }
 
   @Test
+  void aRepairPrefersASoundReplicaToItsOwnDamagedData() throws Exception {
+    loseTheLogAndDamageTheData();
+
+    assertThat(primary.repair(RepairOptions.NONE).kept().node()).isEqualTo("near-0");
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aRepairKeepsItsOwnDamagedDataOnlyAtTheOperatorsWord() throws Exception {
+    replica.close();
+    primary.put("bob", 10, 11);
+    loseTheLogAndDamageTheData();
+    replica.start(NO_TRIMMING);
+    assertThatThrownBy(() -> primary.repair(RepairOptions.NONE))
+        .hasMessageContaining("main-0, is damaged");
+
+    assertThat(primary.repair(new RepairOptions("main-0", List.of())).kept().offset()).isEqualTo(6);
+  }
+
+  private void loseTheLogAndDamageTheData() throws Exception {
+    primary.close();
+    delete(primary.layout().writes());
+    TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
+  }
+
+  @Test
   void aReplicaThatIsSentADamagedBackupSetsItsDataAside() throws Exception {
     replica.close();
     primary.close();

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -292,6 +293,16 @@ public final class StoreIncarnation implements OpenData, Closeable {
     // A backup holds every write that was acknowledged before it was asked for.
     applier.caughtUp().join();
     return context.backups().take(engine, applied());
+  }
+
+  /** Reads all the rows, and says how they are damaged, if they are. On the upkeep thread. */
+  public @Nullable String damage() {
+    try {
+      engine.rows().check();
+      return null;
+    } catch (IOException | RuntimeException e) {
+      return Objects.requireNonNullElse(e.getMessage(), e.toString());
+    }
   }
 
   /** On the upkeep thread, for data that is about to be given up. */

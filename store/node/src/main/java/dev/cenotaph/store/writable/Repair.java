@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,26 +58,34 @@ final class Repair {
     own = primary.soundHolding();
     sources.addAll(own.withBackups(context));
     hearReplicas(survivors, options.without());
-    best = choose(options.from());
-    hearOtherCopies(options, primary.log().loss() == null);
-    if (!best.node().equals(own.node())) {
-      fetch(survivors);
-    } else if (best.backup() != null) {
-      data.copyIn(best.backup());
-    }
-    bestIsDamaged = !best.equals(own) && isDamaged(options.from());
-  }
-
-  /** A damaged copy may still be the best there is, but only an operator can choose it. */
-  private boolean isDamaged(@Nullable String from) throws IOException {
-    String damage = data.damageInIncoming(context.identity().store().kind());
-    if (damage != null && from == null) {
+    List<Holding> furthest = choose(options.from());
+    hearOtherCopies(furthest.get(0), options, primary.log().loss() == null);
+    Holding tried;
+    String damage;
+    Iterator<Holding> untried = furthest.iterator();
+    do {
+      tried = untried.next();
+      damage = tried.equals(own) ? primary.store().damage() : damageOnceFetched(tried, survivors);
+    } while (damage != null && untried.hasNext());
+    best = tried;
+    bestIsDamaged = damage != null;
+    // A damaged copy may still be the best there is, but only an operator can choose it.
+    if (bestIsDamaged && options.from() == null) {
       data.tidy();
       throw new IllegalStateException(
-          "The copy that goes furthest, %s, is damaged, so nothing has changed: %s. Choose a copy with --from NODE. If that is the damaged one, this node's data is set aside"
+          "The copy that goes furthest, %s, is damaged, so nothing has changed: %s. Choose a copy with --from NODE, or accept the loss on another of the shard's copies. If a damaged copy replaces this node's data, that is set aside"
               .formatted(best.backup() == null ? best.node() : best.backup().folder(), damage));
     }
-    return damage != null;
+  }
+
+  private @Nullable String damageOnceFetched(Holding source, Survivors survivors)
+      throws IOException {
+    if (source.backup() == null) {
+      fetch(source, survivors);
+    } else {
+      data.copyIn(source.backup());
+    }
+    return data.damageInIncoming(context.identity().store().kind());
   }
 
   /** Adds the replicas' copies to the sources. */
@@ -94,7 +103,7 @@ final class Repair {
    * What another copy holds is repaired there, so it is only compared. A copy that is alone in the
    * set may have others too, while its store is being raised.
    */
-  private void hearOtherCopies(RepairOptions options, boolean needsSecond) {
+  private void hearOtherCopies(Holding chosen, RepairOptions options, boolean needsSecond) {
     var others = new OtherCopies(context);
     List<String> silent = new ArrayList<>();
     for (String node : others.names()) {
@@ -103,9 +112,9 @@ final class Repair {
     checkState(
         !needsSecond || !elsewhere.isEmpty(),
         "No other copy answers, and a shard needs two. Start one, empty if its disk is gone, and ask again if the shard is still stopped");
-    Holding furthest = Holding.furthest(elsewhere.stream()).orElse(best);
+    Holding furthest = Holding.furthest(elsewhere.stream()).orElse(chosen);
     checkState(
-        options.from() != null || !furthest.goesFurtherThan(best),
+        options.from() != null || !furthest.goesFurtherThan(chosen),
         "%s holds more of the shard, so accept the loss there",
         furthest.node());
     goOnWithout(silent, options.without());
@@ -124,11 +133,12 @@ final class Repair {
     return Stream.concat(sources.stream(), elsewhere.stream());
   }
 
-  /** Among copies that go equally far it takes the first, since local ones need no transfer. */
-  private Holding choose(@Nullable String from) throws IOException {
+  /** The copies that go equally far. Local ones come first, since they need no transfer. */
+  private List<Holding> choose(@Nullable String from) throws IOException {
+    List<Holding> allowed =
+        sources.stream().filter(source -> from == null || source.node().equals(from)).toList();
     Holding chosen =
-        Holding.furthest(
-                sources.stream().filter(source -> from == null || source.node().equals(from)))
+        Holding.furthest(allowed.stream())
             .orElseThrow(() -> new IllegalStateException(from + " has offered no copy"));
     if (from == null) {
       LogMarker base = context.backups().newest().map(Backup::marker).orElse(LogMarker.NONE);
@@ -141,20 +151,26 @@ final class Repair {
           replayed,
           chosen.reaches().offset());
     }
-    return chosen;
+    return Stream.concat(
+            Stream.of(chosen),
+            allowed.stream().filter(each -> !each.equals(chosen) && !chosen.goesFurtherThan(each)))
+        .toList();
   }
 
-  private void fetch(Survivors survivors) throws IOException {
+  private void fetch(Holding source, Survivors survivors) throws IOException {
     try {
       Path incoming = data.prepare();
-      survivors.fetch(best.node(), incoming);
-      if (JournaledEngine.markerOf(incoming).offset() < best.reaches().offset()) {
+      survivors.fetch(source.node(), incoming);
+      if (JournaledEngine.markerOf(incoming).offset() < source.reaches().offset()) {
         throw new IOException("It sent less than it had offered");
       }
     } catch (IOException e) {
       data.tidy();
       throw new IllegalStateException(
-          "Cannot fetch the copy of " + best.node() + ", so nothing has changed. " + e.getMessage(),
+          "Cannot fetch the copy of "
+              + source.node()
+              + ", so nothing has changed. "
+              + e.getMessage(),
           e);
     }
   }
