@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -38,10 +39,14 @@ public final class BlobEngine implements RowEngine {
   }
 
   public BlobEngine(Path folder) throws IOException {
+    this(folder, folder.toFile()::getUsableSpace);
+  }
+
+  BlobEngine(Path folder, LongSupplier freeBytes) throws IOException {
     packs = new Packs(folder);
     index = new KeyValueEngine(folder.resolve(INDEX));
     indexedPacks = new IndexedPacks(index, packs);
-    collector = new Collector(index, packs, indexedPacks);
+    collector = new Collector(index, packs, indexedPacks, freeBytes);
     reclaimer = new Reclaimer(collector);
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.blob;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.blob.IndexedPacks.Move;
@@ -10,18 +11,20 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Deletes packs, after copying out the blobs that the index still names. It keeps no record of
  * removals: whatever no row names is waste, so that includes what a crash left behind.
  */
-record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks) {
+record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSupplier freeBytes) {
   private static final int SMALL_PACK_BYTES = 1 << 20;
 
   /** Every checkpoint seals a pack, so beyond this many the small ones are merged. */
@@ -59,6 +62,7 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks) {
         });
     if (!Collections.disjoint(doomed, census.usedBytes().keySet())) {
       Map<Long, Long> emptied = Maps.filterKeys(sizes, doomed::contains);
+      checkRoom(Maps.filterKeys(census.usedBytes(), doomed::contains).values());
       copyOut(emptied, throttle);
       if (!census(emptied, throttle).usedBytes().isEmpty()) {
         throw new IOException("A blob cannot be moved, because no look-up finds its row");
@@ -70,6 +74,14 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks) {
       packs.delete(doomed, throttle);
     }
     return census.rows();
+  }
+
+  /** A copy that filled the disk would fail the store's next write, and so end the node. */
+  private void checkRoom(Collection<Long> sizes) throws IOException {
+    long bytes = sizes.stream().mapToLong(Long::longValue).sum();
+    if (freeBytes.getAsLong() < bytes + Purge.SPARE_BYTES) {
+      throw new IOException("No space left to move %d MiB of blobs".formatted(bytes >> 20));
+    }
   }
 
   private Census census(Map<Long, Long> sizes, Throttle throttle) throws IOException {

@@ -4,6 +4,7 @@ import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTI
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED;
 
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
@@ -36,9 +37,6 @@ final class Compactor extends AbstractEventListener {
   /** RocksDB lets a file grow to twice its target size, which is 64 MiB at most. */
   private static final long LARGEST_FILE_BYTES = 128 << 20;
 
-  /** For the flushes that go on meanwhile. */
-  private static final long SPARE_BYTES = 8 << 20;
-
   private static final class Job {
     final Table table;
     final CompactRangeOptions options;
@@ -57,7 +55,7 @@ final class Compactor extends AbstractEventListener {
 
     void cancelUnlessAFileFits() {
       long next = Math.min(unwrittenBytes.get(), LARGEST_FILE_BYTES);
-      if (freeBytes.getAsLong() < next + SPARE_BYTES) {
+      if (freeBytes.getAsLong() < next + Purge.SPARE_BYTES) {
         lacksRoom = true;
         options.setCanceled(true);
       }

@@ -1,0 +1,37 @@
+package dev.cenotaph.engines.blob;
+
+import static dev.cenotaph.engines.Rows.SHOW_ALL;
+import static dev.cenotaph.engines.Rows.everyRowOf;
+import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.tombstones;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.engines.Purge;
+import dev.cenotaph.participant.Throttle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CollectorTest {
+  @Test
+  void aPurgeMovesNoBlobUnlessAllOfThemFit(@TempDir Path folder) throws IOException {
+    var freeBytes = new AtomicLong(Purge.SPARE_BYTES);
+    var purge = new Purge(2, tombstones(Map.of("ann", 2L)), Throttle.NONE);
+    try (var engine = new BlobEngine(folder, freeBytes::get)) {
+      engine.apply(List.of(put(1, "ann", 1, "key", "hers"), put(2, "bob", 1, "key", "his")));
+      engine.sweep(everyRowOf("ann"), 10);
+      engine.flush();
+
+      assertThatThrownBy(() -> engine.purge(purge)).hasMessageContaining("No space left");
+
+      freeBytes.addAndGet(1 << 20);
+      engine.purge(purge);
+      assertThat(engine.get("bob", "key", SHOW_ALL)).isPresent();
+    }
+  }
+}
