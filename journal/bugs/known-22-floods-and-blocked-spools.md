@@ -10,7 +10,9 @@ In `ProposerTest`, a leader that applies 250 to 3,000 subjects a second did not 
 that the authority rejects kept every later event from being shipped. Neither was shown again on real processes.
 
 Two other parts of known-22 did not show. 12,000 hold calls from 400 callers all got 201. In two runs with one of five nodes wiped
-and slowed and the leader killed, no write waited 0.1 s. Not tried: two wiped nodes.
+and slowed and the leader killed, no write waited 0.1 s. Nor did a storm outrun a snapshot, which [`Retention`](../slow-transfers.md) is there to prevent: under
+about 55,000 refusals a second, with 2 to 4 million on record and snapshots of 66 and 91 MB, two nodes were emptied in turn and were ready in 12 and 13 s.
+Not tried: a log of gigabytes, a slow link in a storm, and two nodes wiped at once.
 
 ## Cause
 

@@ -23,24 +23,30 @@ also meet a later key, after a recovery from nothing, so most stores together ar
 
 A recovery that has the key takes a revocation only with its seal, or from most stores. A peer's refusals are denied unless the registry has the peer, and stay in their spool.
 
+A node behind a relay puts an unforeseeable nonce in each round. The relay's own next round carries it to the members, and each returns an HMAC of the nonce, its log's head and its
+roster (`Endorser`). The key is one that the member gave that node in a direct answer. The node passes the round only on a majority's endorsements, and takes only fences that lead to an
+endorsed head (`RelayProof`). The authority still gets one message for all of a host's nodes.
+
 ## Test
 
 `WitnessesTest.aMarkThatNoAuthorityIssuedStopsNoErasure`, with `oneNodeWithATrueMarkStillExposesOldDisks` and `mostStoresAreBelievedUnderAKeyThatTheDisksLack` for the other side.
 `TokensTest.afterARecoveryAStoreCannotMakeUpARevocation`, `SurvivingTokensTest.oneStoresRevocationCountsOnlyWithItsSeal` and
-`GrpcTest.aNodeCannotShipRefusalsOfANodeThatItsStoreDoesNotHave`.
+`GrpcTest.aNodeCannotShipRefusalsOfANodeThatItsStoreDoesNotHave`. In `RelayRouteTest` a relay hides a fence, replays an answer, alters a head, repeats one member and makes up a fence.
 
 ## Cost
 
 One command for each copy, once, and an HMAC for each answer to a witness. Backups hold the key, with which a store's token can lie as before.
 
+Each relayed round costs a member two HMACs and about 100 bytes, so a relay saves the authority less than it did. That is not measured. After a member restarts, one relayed round
+takes 25 ms. A node with an older library cannot be a relay.
+
 ## What failed
 
 - A key in the nodes' configuration would survive a wipe, but existing clusters have none. It was not built.
 - A first check of the registry used a leader-confirmed read, and its test hung, since nothing ran the test's loop. The member's own state is enough, because a denied batch is sent again.
+- The first relayed answer came before any member's key, so the relay went unused for 100 ms, and four tests showed it. The members are now asked first.
 
 ## Still open
 
 A copy that is hostile from its first contact is never enrolled, and is believed: to an authority on wiped disks, every honest node looks just like it.
 `WitnessesTest.norDoesOneFromANodeThatHasNeverBeenInTouch` is expected to fail. For the same reason, a recovery that found no key believes any revocation.
-
-A relay's answer is not authenticated. `RelayRouteTest.aRelayThatHidesAFenceLetsNoStaleWriteIn` is expected to fail.

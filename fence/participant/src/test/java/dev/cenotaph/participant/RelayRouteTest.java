@@ -2,9 +2,13 @@ package dev.cenotaph.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.v1.BarrierReply;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,13 +33,73 @@ class RelayRouteTest extends Scenario {
 
   @Test
   void aRelayThatHidesAFenceLetsNoStaleWriteIn() {
+    assertRefusedDespite(reply -> reply.toBuilder().clearFences().build());
+  }
+
+  @Test
+  void norDoesOneThatRepeatsAnOldAnswer() {
+    BarrierReply[] old = new BarrierReply[1];
+    authority.relayAlters = reply -> old[0] = reply;
+    write(ANN);
+
+    assertRefusedDespite(reply -> old[0].toBuilder().setRound(reply.getRound()).build());
+  }
+
+  @Test
+  void norOneThatAltersTheEndorsedHead() {
+    LogHead before = authority.log.head();
+    assertRefusedDespite(
+        reply -> {
+          BarrierReply.Builder altered = reply.toBuilder().clearFences();
+          altered.getEndorsementsBuilderList().forEach(one -> one.setHead(before));
+          return altered.build();
+        });
+  }
+
+  @Test
+  void oneMembersEndorsementIsNoMajorityHoweverOftenItIsShown() {
+    authority.relayAlters =
+        reply -> reply.toBuilder().setEndorsements(1, reply.getEndorsements(0)).build();
+
+    assertThat(write(ANN).admitted).isEmpty();
+  }
+
+  @Test
+  void aRelayCannotMakeUpAFence() {
+    Fence madeUp = Fence.newBuilder().setSubject("ann").setGeneration(2).build();
+    authority.relayAlters = reply -> reply.toBuilder().addFences(madeUp).build();
+    authority.fence("bo");
+
+    Batch batch = write(ANN);
+    pass(25);
+
+    assertThat(batch.admitted).hasSize(1);
+  }
+
+  @Test
+  void aRestartedMembersNewKeyIsFetched() {
+    authority.endorsers[0] = new Endorser();
+    Batch first = write(ANN);
+    pass(25);
+    assertThat(first.admitted).hasSize(1);
+
+    pass(100);
+    write(ANN);
+    authority.barriersToMembers = 0;
     assertThat(write(ANN).admitted).hasSize(1);
-    authority.relayHidesFences = true;
+    assertThat(authority.barriersToMembers).isZero();
+  }
+
+  private void assertRefusedDespite(UnaryOperator<BarrierReply> lie) {
+    assertThat(write(ANN).admitted).hasSize(1);
+    authority.relayAlters = lie;
     authority.fence("ann");
 
     Batch stale = write(ANN);
+    pass(25);
 
-    KnownBug.expectedToFail("known-25", () -> assertThat(stale.admitted).isEmpty());
+    assertThat(stale.admitted).isEmpty();
+    assertThat(stale.refused).hasSize(1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -22,6 +23,7 @@ import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -37,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 
 /** Three authority members whose every move a test dictates. */
 final class ScriptedAuthority implements AuthorityLink {
@@ -50,8 +53,8 @@ final class ScriptedAuthority implements AuthorityLink {
   boolean auditDown;
   boolean hasRelay;
   boolean relaySilent;
-  boolean relayHidesFences;
-  private LogHead headBeforeHiding = LogHead.getDefaultInstance();
+  UnaryOperator<BarrierReply> relayAlters = reply -> reply;
+  final Endorser[] endorsers = {new Endorser(), new Endorser(), new Endorser()};
   int barriersToMembers;
   Positions confirmed = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
@@ -126,6 +129,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setApplied(applied[member])
             .setDirectives(directives)
             .setShard(shard)
+            .setRelayKey(endorsers[member].keyOf(request.getFrom().getNode()))
             .addAllFences(log.read(request.getPosition() + 1, through))
             .setThrough(log.headAt(through))
             .build();
@@ -202,26 +206,21 @@ final class ScriptedAuthority implements AuthorityLink {
   }
 
   private void relay(BarrierRequest request) {
-    if (relayHidesFences) {
-      listener.accept(
-          BarrierReply.newBuilder()
-              .setRound(request.getRound())
-              .setRoster(incarnation)
-              .setApplied(request.getPosition())
-              .setThrough(headBeforeHiding)
-              .build(),
-          members());
-    } else if (!relaySilent) {
-      headBeforeHiding = log.head();
-      listener.accept(
-          BarrierReply.newBuilder()
-              .setRound(request.getRound())
-              .setRoster(incarnation)
-              .setApplied(log.position())
-              .addAllFences(log.read(request.getPosition() + 1, log.position()))
-              .setThrough(log.head())
-              .build(),
-          members());
+    BarrierReply.Builder reply =
+        BarrierReply.newBuilder()
+            .setRound(request.getRound())
+            .addAllFences(log.read(request.getPosition() + 1, log.position()));
+    Rider rider =
+        Rider.newBuilder()
+            .setNode(request.getFrom().getNode())
+            .setNonce(request.getNonce())
+            .build();
+    for (int member = 0; member < 2; member++) {
+      reply.addEndorsements(
+          endorsers[member].endorse(rider, log.head(), incarnation).toBuilder().setMember(member));
+    }
+    if (!relaySilent) {
+      listener.accept(relayAlters.apply(reply.build()), members());
     }
   }
 

@@ -1,17 +1,21 @@
 package dev.cenotaph.participant.barrier;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
  *
  * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. A {@link
- * Relay}'s answer stands for a majority's, and passes a round by itself. Nothing here depends on a
- * clock for safety: time decides only when a round leaves ({@link BarrierTimer}) and who gets it
- * ({@link BarrierRouter}).
+ * Relay}'s answer passes a round by itself if a majority has endorsed it ({@link RelayProof}).
+ * Nothing here depends on a clock for safety: time decides only when a round leaves ({@link
+ * BarrierTimer}) and who gets it ({@link BarrierRouter}).
  */
 public final class Barrier {
   /** What a barrier tells its owner. */
@@ -60,9 +64,14 @@ public final class Barrier {
   private final Quorum quorum;
   private final BarrierTimer timer;
   private final BarrierRouter router;
+  private final @Nullable RelayProof proof;
+  private final Riders riders = new Riders();
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
+
+  /** The highest at which a member has called this incarnation current. */
   private long roster;
+
   private Set<String> storesInService = Set.of();
   private long sent;
   private long passed;
@@ -88,7 +97,8 @@ public final class Barrier {
     quorum = new Quorum(fences, link.members());
     timer = new BarrierTimer(loop, pacer, this::sendIfDue);
     // A lease is valid only if the authority itself answered, so its holder cannot use a relay.
-    router = new BarrierRouter(loop, link, quorum, lease.lengthMs() == 0);
+    proof = link.hasRelay() && lease.lengthMs() == 0 ? new RelayProof(link.members()) : null;
+    router = new BarrierRouter(loop, link, quorum, proof != null);
   }
 
   public void begin(Incarnation from) {
@@ -139,15 +149,14 @@ public final class Barrier {
     return directives;
   }
 
-  /**
-   * The highest roster at which a member has called this incarnation current. The roster is a
-   * number that rises whenever any node is replaced or retired.
-   */
-  long roster() {
-    return roster;
+  /** Other nodes' requests, which every round carries until they are taken out. */
+  Riders riders() {
+    return riders;
   }
 
-  /** Whether a node's store was in service under that roster. Its name ends with its shard. */
+  /**
+   * Whether a node's store was in service under the newest roster. Its name ends with its shard.
+   */
   boolean inService(String node) {
     return storesInService.contains(node.substring(0, Math.max(0, node.lastIndexOf('-'))));
   }
@@ -205,6 +214,10 @@ public final class Barrier {
             .setRoster(roster)
             .setShardVersion(listener.shardVersion())
             .setMaxFences(MemberRoute.FEW_FENCES);
+    if (proof != null) {
+      request.setNonce(proof.nonce(sent));
+    }
+    riders.board(request);
     lease.sending(request);
     router.send(request.build(), isHedge);
     // This sets the timer for the round's hedge.
@@ -240,6 +253,9 @@ public final class Barrier {
 
   private void receiveCurrent(int number, BarrierReply reply) {
     router.memberAnswered(number, reply.getRound());
+    if (proof != null) {
+      proof.learn(number, reply);
+    }
     if (reply.getRoster() > roster) {
       roster = reply.getRoster();
       storesInService = Set.copyOf(reply.getStoresInServiceList());
@@ -250,6 +266,7 @@ public final class Barrier {
     if (!agrees) {
       return;
     }
+    riders.endorsed(number, reply);
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
     }
@@ -277,16 +294,29 @@ public final class Barrier {
   }
 
   private void receiveRelayed(BarrierReply reply) {
-    if (reply.getRoster() > roster) {
+    if (proof == null || !proof.holds(reply)) {
+      // The relay counts as silent, so the round is hedged, and that brings any new key.
+      return;
+    }
+    List<Endorsement> endorsed = reply.getEndorsementsList();
+    if (endorsed.stream().anyMatch(one -> one.getRoster() > roster)) {
       // A node was replaced or retired, or a token revoked. Only the authority can say which.
       router.relayAnswered(reply.getRound());
       requestOfAll();
-    } else if (absorb(fences, reply, listener::fetched)) {
+    } else if (absorbEndorsed(reply)) {
       router.relayAnswered(reply.getRound());
       pass(reply.getRound());
       router.passedByRelay(passed);
       listener.advanced();
     }
+  }
+
+  /** Takes only fences that lead to an endorsed head. Returns whether the node has every head. */
+  private boolean absorbEndorsed(BarrierReply reply) {
+    List<LogHead> heads = Lists.transform(reply.getEndorsementsList(), Endorsement::getHead);
+    LogHead last = Collections.max(heads, Comparator.comparingLong(LogHead::getPosition));
+    return absorb(fences, reply.toBuilder().setThrough(last).build(), listener::fetched)
+        && heads.stream().allMatch(head -> fences.headAt(head.getPosition()).equals(head));
   }
 
   private void pass(long round) {

@@ -37,11 +37,11 @@ final class BarrierRouter {
 
   private long sentToAllAt;
 
-  BarrierRouter(Loop loop, AuthorityLink link, Quorum quorum, boolean mayUseRelay) {
+  BarrierRouter(Loop loop, AuthorityLink link, Quorum quorum, boolean usesRelay) {
     this.loop = loop;
     this.link = link;
     members = new MemberRoute(link, quorum);
-    relay = link.hasRelay() && mayUseRelay ? new RelayRoute(loop) : null;
+    relay = usesRelay ? new RelayRoute(loop) : null;
     sentAt = loop.nanos();
     sentToAllAt = sentAt;
   }
@@ -71,7 +71,9 @@ final class BarrierRouter {
     long round = request.getRound();
     boolean mustGoToAll = nextGoesToAll || isHedge;
     nextGoesToAll = false;
-    lastWasRelayed = !mustGoToAll && relay != null && relay.prompt();
+    // Only the members can endorse other nodes' requests.
+    RelayRoute usable = request.getRidersCount() == 0 ? relay : null;
+    lastWasRelayed = !mustGoToAll && usable != null && usable.prompt();
     sentAt = loop.nanos();
     boolean toAll = !lastWasRelayed && (mustGoToAll || hedgeTimer.isLate(sentAt));
     hedgeTimer.sent(round, sentAt);
@@ -79,12 +81,12 @@ final class BarrierRouter {
       sentToAll = round;
       sentToAllAt = sentAt;
     }
-    if (relay != null && (lastWasRelayed || relay.wantsProbe())) {
-      relay.asking(round);
-      link.barrier(link.members(), request);
-    }
     if (!lastWasRelayed) {
       members.ask(request, toAll, sentAt);
+    }
+    if (usable != null && (lastWasRelayed || usable.wantsProbe())) {
+      usable.asking(round);
+      link.barrier(link.members(), request);
     }
   }
 

@@ -3,10 +3,11 @@ package dev.cenotaph.participant.barrier;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Endorsement;
+import dev.cenotaph.protocol.v1.Fence;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -14,30 +15,28 @@ import java.util.function.Consumer;
  * of them. Gate loop only.
  *
  * <p>A request waits for a round that was sent after it arrived. Once that has passed, this node
- * holds every erasure acknowledged before the other node asked. Nothing here is saved, and any
- * request may be dropped: a node that gets no answer asks the authority ({@link RelayRoute}).
+ * holds a majority's endorsements of the request, and the fences that they name. Nothing here is
+ * saved, and any request may be dropped: a node that gets no answer asks the authority ({@link
+ * RelayRoute}).
  */
 public final class Relay {
-  private static final int MAX_WAITING = 16_384;
-
   /**
    * A node that lacks more fences gets no answer and asks the authority, so that this node's own
    * writes are not delayed.
    */
   private static final int MAX_FENCES = 256;
 
-  private record Waiting(long round, BarrierRequest request, Consumer<BarrierReply> answer) {}
-
   private final Barrier barrier;
   private final FenceLog fences;
   private final Counter answers;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
   private int arrivals;
 
   /**
    * The fences that were read last. Most nodes lack the same few, so this saves reading them again.
    */
-  private BarrierReply lastRead = BarrierReply.getDefaultInstance();
+  private List<Fence> lastRead = List.of();
+
+  private long lastReadEnd;
 
   public Relay(Barrier barrier, FenceLog fences, MeterRegistry metrics) {
     answers = metrics.counter("cenotaph.barrier.relayed");
@@ -46,10 +45,7 @@ public final class Relay {
   }
 
   public void ask(BarrierRequest request, Consumer<BarrierReply> answer) {
-    if (waiting.size() == MAX_WAITING) {
-      waiting.remove();
-    }
-    waiting.add(new Waiting(barrier.nextRound(), request, answer));
+    barrier.riders().add(barrier.nextRound(), request, answer);
     arrivals++;
     barrier.request();
   }
@@ -63,27 +59,36 @@ public final class Relay {
 
   /** Answers all whose round has passed. */
   public void release() {
-    while (!waiting.isEmpty() && waiting.peek().round <= barrier.passed()) {
-      Waiting next = waiting.remove();
-      long after = Math.min(next.request.getPosition(), fences.position());
-      // A retired store has no need to know who is erased.
-      if (fences.position() - after <= MAX_FENCES
-          && barrier.inService(next.request.getFrom().getNode())) {
-        answers.increment();
-        next.answer.accept(
-            since(after).setRound(next.request.getRound()).setRoster(barrier.roster()).build());
-      }
+    for (Riders.Waiting next; (next = barrier.riders().poll(barrier.passed())) != null; ) {
+      answer(next);
     }
   }
 
-  private BarrierReply.Builder since(long after) {
-    long end = fences.position();
+  private void answer(Riders.Waiting next) {
+    BarrierReply.Builder reply = BarrierReply.newBuilder().setRound(next.request().getRound());
+    long end = 0;
+    for (Endorsement endorsement : next.endorsements().values()) {
+      if (endorsement.getHead().getPosition() <= fences.position()) {
+        reply.addEndorsements(endorsement);
+        end = Math.max(end, endorsement.getHead().getPosition());
+      }
+    }
+    long after = Math.min(next.request().getPosition(), end);
+    // A retired store has no need to know who is erased.
+    if (end - after <= MAX_FENCES && barrier.inService(next.request().getFrom().getNode())) {
+      answers.increment();
+      next.answer().accept(reply.addAllFences(between(after, end)).build());
+    }
+  }
+
+  private List<Fence> between(long after, long end) {
     if (after == end) {
-      return BarrierReply.newBuilder().setApplied(end).setThrough(fences.head());
+      return List.of();
     }
-    if (lastRead.getApplied() != end || lastRead.getFencesCount() != end - after) {
-      lastRead = since(end).addAllFences(fences.read(after + 1, end)).build();
+    if (lastReadEnd != end || lastRead.size() != end - after) {
+      lastRead = fences.read(after + 1, end);
+      lastReadEnd = end;
     }
-    return lastRead.toBuilder();
+    return lastRead;
   }
 }

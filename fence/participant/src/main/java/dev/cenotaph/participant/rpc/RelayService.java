@@ -1,6 +1,7 @@
 package dev.cenotaph.participant.rpc;
 
 import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.ServedStream;
@@ -38,6 +39,9 @@ public final class RelayService extends ParticipationGrpc.ParticipationImplBase 
     protected void receive(BarrierRequest request) {
       if (request.getRound() == 0 || request.getPosition() < 0) {
         throw new IllegalArgumentException("A barrier's round or position is out of range");
+      }
+      if (request.getNonce().size() > MacKey.BYTES) {
+        throw new IllegalArgumentException("A barrier's nonce is too long");
       }
       if (!request.getFrom().getNode().equals(caller)) {
         throw Status.PERMISSION_DENIED

@@ -6,10 +6,12 @@ import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.TokenList;
@@ -42,6 +44,7 @@ public final class Barriers {
   private final Runnable reported;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final Presence presence;
+  private final Endorser endorser = new Endorser();
   private long announced;
   private ShardBook announcedShards = ShardBook.EMPTY;
 
@@ -59,6 +62,7 @@ public final class Barriers {
   public Optional<BarrierReply> answer(BarrierRequest request) {
     checkArgument(request.getRound() != 0, "A barrier's round starts at 1");
     checkArgument(request.getPosition() >= 0, "A barrier's position is out of range");
+    checkArgument(request.getRidersCount() <= Endorser.MAX_RIDERS, "A barrier has too many riders");
     Leases.checkLength(request.getLease().getLengthMs());
     if (!replica.group().caughtUp()) {
       return Optional.empty();
@@ -167,6 +171,12 @@ public final class Barriers {
     }
     if (view.roster() > request.getRoster()) {
       reply.addAllStoresInService(view.storesInService());
+    }
+    if (!request.getNonce().isEmpty()) {
+      reply.setRelayKey(endorser.keyOf(request.getFrom().getNode()));
+    }
+    for (Rider rider : request.getRidersList()) {
+      reply.addEndorsements(endorser.endorse(rider, view.head(), view.roster()));
     }
     return reply
         .setRound(request.getRound())
