@@ -21,7 +21,7 @@ remembered it.
 Holds, lifts, cancellations and reopenings have the subject as their one target, and an erasure that makes no tombstone stamps it. A new hold also overtakes an abandoned erasure. A retirement is judged in the log,
 under an id that leaves out what its node knows of replicas. A node that objects to a call, as to a hold whose expiry has passed, logs the objection as the call's outcome.
 
-The repeat of a token's creation is still a 409. The authority keeps only the token's hash, so it cannot give the first answer again, and a 201 without the token would mislead.
+The repeat of a token's creation has [a fix of its own](core2-3-repeated-token-creation.md).
 
 ## Test
 

@@ -1264,7 +1264,7 @@ components:
     CallKey:
       name: Idempotency-Key
       in: header
-      description: "The same in every sending of one request, to any authority node. The request then takes effect at most once, and each sending gets the first one's outcome, except that a new token is shown only once. With another request or token it names another call."
+      description: "The same in every sending of one request, to any authority node. The request then takes effect at most once, and each sending gets the first one's outcome. With another request or token it names another call."
       schema: {type: string, pattern: "^[!-~]{1,128}$"}
     Shard:
       name: shard

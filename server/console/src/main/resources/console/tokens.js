@@ -46,7 +46,7 @@ export function tokensPage({ signal, operator }) {
       stores: stores.split(/[\s,]+/).filter(Boolean),
     }).catch((error) => {
       if (error instanceof UnknownOutcome)
-        error.message += ` If ${name} is in the list, its secret is lost: revoke it, and use another name.`;
+        error.message += ` Create ${name} again before you leave this page, or its secret is lost.`;
       throw error;
     });
     fields.reset();

@@ -210,7 +210,7 @@ class ConsoleAnswersTest extends ConsoleFixture {
     browser.fill("Name", "unheard" + Keys.ENTER);
     browser.awaitText(UNKNOWN, "its secret is lost");
     browser.press("Create token");
-    browser.awaitText("A token was already named unheard");
+    browser.awaitText("Copy the token of unheard");
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Token;
 import dev.cenotaph.protocol.v1.TokenList;
 import io.javalin.http.Context;
+import io.javalin.http.Header;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -105,13 +106,22 @@ final class TokenRoutes {
     List<String> known = stores.names();
     limit.forEach(store -> checkArgument(known.contains(store), "No store is named %s", store));
 
-    String secret = Grant.newToken();
+    // The text is made again for a repeat of the call, from the first sending's salt.
+    String creator = Objects.requireNonNull(context.header(Header.AUTHORIZATION));
+    String salt = Grant.newToken();
     Token.Builder token =
-        Grant.of(name, role, secret).toMessage().toBuilder().addAllStores(new TreeSet<>(limit));
-    Control.Builder create = Control.newBuilder().setCreateToken(change(token));
-    Calls.await(controls.change(create, Calls.caller(context)));
+        Grant.of(name, role, Grant.derivedToken(creator, salt)).toMessage().toBuilder()
+            .addAllStores(new TreeSet<>(limit));
+    String firstSalt =
+        Calls.await(controls.createToken(change(token).setSalt(salt), Calls.caller(context)));
+    String secret = Grant.derivedToken(creator, firstSalt);
+    Token created = find(name);
+    if (!created.getSha256().equals(Grant.of(name, role, secret).tokenSha256())) {
+      throw new Problem(
+          409, "Another caller has created " + name + ", and only that one is shown it");
+    }
     context.status(201).header("Cache-Control", "no-store");
-    Bodies.write(context, TokenView.of(find(name), secret));
+    Bodies.write(context, TokenView.of(created, secret));
   }
 
   private void revoke(Context context) {

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.time.Duration;
@@ -58,6 +59,18 @@ public final class Controls {
   /** Applies a control once, and answers when a majority has it and the audit log shows it. */
   public CompletableFuture<Outcome> change(Control.Builder control, Requester caller) {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
+  }
+
+  /** Each sending has a salt and hash of its own. All are given the salt of the one that won. */
+  public CompletableFuture<String> createToken(TokenChange.Builder creation, Requester caller) {
+    Change.Builder change =
+        of(Control.newBuilder().setCreateToken(creation).setMaxHolds(MAX_HOLDS));
+    TokenChange.Builder same =
+        TokenChange.newBuilder().setToken(creation.getToken().toBuilder().clearSha256());
+    return calls
+        .send(of(Control.newBuilder().setCreateToken(same)).build(), change, caller)
+        .thenCompose(this::onceAudited)
+        .thenApply(Outcome::getTokenSalt);
   }
 
   /**

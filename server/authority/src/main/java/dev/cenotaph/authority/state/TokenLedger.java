@@ -52,7 +52,9 @@ final class TokenLedger {
     }
     add(List.of(token), intent, revision);
     events.add(event("token_created", token, intent));
-    return Outcome.newBuilder();
+    return change.getSalt().isEmpty()
+        ? Outcome.newBuilder()
+        : Outcome.newBuilder().setTokenSalt(change.getSalt());
   }
 
   void add(List<Token> tokens, Intent intent, long revision) {

@@ -52,6 +52,20 @@ class RepeatedCallsTest extends ApiTest {
     assertThat(api.get("/v1/public-key").text()).isEqualTo(ring);
   }
 
+  @Test
+  void aRepeatedCreationIsGivenTheSameTokenAndNoOtherCallIs() throws Exception {
+    String body = "{\"name\": \"app\", \"role\": \"writer\"}";
+    String first = keyed("/v1/tokens", "once", body);
+
+    assertThat(first).startsWith("HTTP/1.1 201").containsPattern("\"token\": ?\"[0-9a-f]{48}\"");
+    assertThat(keyed("/v1/tokens", "once", body))
+        .startsWith("HTTP/1.1 201")
+        .endsWith(first.substring(first.indexOf('{')));
+    assertThat(keyed("/v1/tokens", "other", body)).startsWith("HTTP/1.1 409");
+    assertThat(keyed("/v1/tokens", "once", body.replace("writer", "operator")))
+        .startsWith("HTTP/1.1 409");
+  }
+
   private String sendWhileStalled(String request) throws IOException {
     CompletableFuture<Void> resume = stall();
     try (Socket socket = send(request)) {
@@ -80,8 +94,12 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   private String keyed(String path, String key) throws IOException {
+    return keyed(path, key, "{}");
+  }
+
+  private String keyed(String path, String key, String body) throws IOException {
     try (Socket socket =
-        send(request(path, "Connection: close\r\nIdempotency-Key: " + key + "\r\n"))) {
+        send(request(path, "Connection: close\r\nIdempotency-Key: " + key + "\r\n", body))) {
       return answer(socket);
     }
   }
@@ -101,7 +119,11 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   private static String request(String path, String headers) {
-    return "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer OPERATOR\r\n%sContent-Length: 2\r\n\r\n{}"
-        .formatted(path, headers);
+    return request(path, headers, "{}");
+  }
+
+  private static String request(String path, String headers, String body) {
+    return "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer OPERATOR\r\n%sContent-Length: %d\r\n\r\n%s"
+        .formatted(path, headers, body.length(), body);
   }
 }
