@@ -1,4 +1,4 @@
-# Open: a shared PostgreSQL row shows its erased owner until the sweep
+# A shared PostgreSQL row showed its erased owner until the sweep (open in part)
 
 ## Found by
 
@@ -6,8 +6,8 @@ The project's own manual.
 
 ## How it showed
 
-After Ann's erasure is acknowledged, Bo still reads her id, and the columns to be anonymized, in a row that they share. A paused or faulty store does
-not sweep, so that can last.
+After Ann's erasure was acknowledged, Bo still read her id, and the columns to be anonymized, in a row that they shared. A paused or faulty store does
+not sweep, so that could last.
 
 ## Cause
 
@@ -15,18 +15,21 @@ Row-level security shows or hides a whole row.
 
 ## Fix
 
-None yet.
+After it installs a fence, the agent takes the subject out of the rows that have a live owner too, on a thread that no pause stops. The store reports the
+fence when that is done, or after half a second. The rows count towards the sweep that follows. Locked rows, and those of open writers, are tried again.
+
+Still open: the row shows while it is locked, to a snapshot from before, past that half second, and during a fault. A cut link may be all that leads to
+a table that is not yet attached, so cutting during a fault could let an erasure complete without that table's rows.
 
 ## Test
 
-`OpenBugsTest.aSharedRowDoesNotShowItsErasedOwnerBeforeTheSweep`, which is expected to fail.
+`UnsharingTest`, and `MirrorTest.anEngineConcealsWhatAFenceCannotBeforeThatFenceIsReported`. `OpenBugsTest.aSharedRowDoesNotShowItsErasedOwnerDuringAFault` is expected to fail.
 
 ## Cost
 
-None.
+Where rows can be shared, an acknowledgement waits for a survey, the open writers and one query, and for a sweep's two transactions if the subject has
+such rows. `store pause` and `store limit` do not stop that work.
 
 ## What failed
 
-No fix was built. Hiding the row takes it from its live owner. Clearing it before the acknowledgement lets that owner's row lock delay
-acknowledgements, changes rows that must be kept, and does not reach older snapshots. Masking needs a view in place of each table, which upserts and
-foreign keys cannot use.
+Hiding the row takes it from its live owner. Masking needs a view in place of each table, which upserts and foreign keys cannot use. Neither was built.

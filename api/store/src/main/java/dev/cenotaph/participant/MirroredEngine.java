@@ -43,6 +43,13 @@ public interface MirroredEngine extends Engine {
    */
   void grant(Supplier<Duration> left) throws IOException;
 
+  /**
+   * Hides what the installed fences cannot hide alone, such as an erased owner's id in a row that
+   * stays in view. It follows each install and grant of a serving store, even while sweeps are
+   * paused. Acknowledgements wait for it, so it must return within a fraction of a second.
+   */
+  default void conceal() {}
+
   /** Ends any lease now. */
   void revoke() throws IOException;
 }

@@ -1,8 +1,10 @@
 package dev.cenotaph.postgres;
 
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Generations;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,20 @@ final class CoOwners {
     }
   }
 
+  /** Credits each target with so many rows, which were changed ahead of its sweep. */
+  static void credit(Sql sql, Map<Target, Long> rows) throws SQLException {
+    List<String> subjects = new ArrayList<>();
+    rows.forEach(
+        (target, count) ->
+            subjects.addAll(Collections.nCopies(count.intValue(), target.subject())));
+    if (!subjects.isEmpty()) {
+      sql.run(
+          CREDIT,
+          subjects.toArray(String[]::new),
+          subjects.stream().mapToLong(each -> Generations.FIRST).toArray());
+    }
+  }
+
   /**
    * A statement for a trigger, which credits the subject of a claim with a row that it has lost.
    */
@@ -87,7 +103,8 @@ final class CoOwners {
   /** Uses up as many credits as each target has room for, and says how many that was. */
   static Map<Target, Long> redeem(Sql sql, Schema schema, Targets targets) throws SQLException {
     Map<Target, Long> used = new HashMap<>();
-    if (schema.tables.stream().anyMatch(table -> table.links.size() > 1)) {
+    if (schema.tables.stream().anyMatch(table -> table.links.size() > 1)
+        || SharedRows.canExist(schema)) {
       targets.query(
           sql,
           REDEEM,

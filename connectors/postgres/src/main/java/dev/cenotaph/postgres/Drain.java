@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Waits until all the rows of a fence's subject are committed, and no more can be written. Engine
- * loop only.
+ * Waits until all the rows of a fence's subject are committed, and no more can be written. Any
+ * thread may call.
  *
  * <p>A row whose parent is not yet committed is let in as nobody's, even by a writer that has met
  * the fence. So it takes one more round for each join of the longest chain. Once a round's writers
@@ -48,7 +48,7 @@ final class Drain {
    * Takes the position of each target's newest fence. It throws if a writer that may have a
    * target's rows takes long, and the next call goes on waiting for the same ones.
    */
-  void await(Map<Target, Long> positions) throws IOException {
+  synchronized void await(Map<Target, Long> positions) throws IOException {
     long newest = positions.values().stream().reduce(0L, Math::max);
     if (newest <= drained) {
       return;

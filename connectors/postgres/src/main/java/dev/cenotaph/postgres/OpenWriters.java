@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 /**
  * One round of the {@link Drain}. A writer locks its table before its rows are judged, and keeps
  * the lock to its end. So one that did not hold the lock when a fence had been published meets that
- * fence, and a sweep need wait only for those that did. Writers never wait. Engine loop only.
+ * fence, and a sweep need wait only for those that did. Writers never wait.
  */
 final class OpenWriters {
   static final Duration POLL = Duration.ofMillis(5);

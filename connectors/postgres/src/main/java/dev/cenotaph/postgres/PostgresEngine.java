@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.MirroredEngine;
 import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.RetainingEngine;
@@ -68,20 +69,35 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private static final String DUE =
       "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
 
+  private static final Duration CONCEALING = Duration.ofMillis(500);
+
   private final Database database;
   private final Database.Link link;
   private final Database.Link fences;
   private final Sweeps sweeps;
   private final AtomicLong published = new AtomicLong();
   private final Drain drain;
+  private final Unsharing unsharing;
+  private long concealedAt;
   private volatile Positions progress = Positions.NONE;
 
-  PostgresEngine(Database database, ErasureRecord record) throws IOException {
+  PostgresEngine(Database database, ErasureRecord record, Inspector inspector) throws IOException {
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
-    sweeps = new Sweeps(link, record);
+    sweeps = new Sweeps(link, record, Sweeper.Reach.ALL);
     drain = new Drain(link, published::get, () -> outdateSnapshots(link));
+    unsharing =
+        new Unsharing(
+            link,
+            drain,
+            new Sweeps(link, record, Sweeper.Reach.SHARED),
+            inspector,
+            () -> Positions.range(1, published.get()).minus(progress));
+  }
+
+  Unsharing unsharing() {
+    return unsharing;
   }
 
   Sweeps sweeps() {
@@ -245,6 +261,18 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                   "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
         });
+  }
+
+  @Override
+  public void conceal() {
+    conceal(CONCEALING);
+  }
+
+  /** Only a new fence has an acknowledgement to hold back. */
+  void conceal(Duration patience) {
+    long position = published.get();
+    unsharing.catchUp(fences, position > concealedAt ? patience : Duration.ZERO);
+    concealedAt = position;
   }
 
   @Override

@@ -60,9 +60,10 @@ public final class PostgresStore implements SharedStore {
               record.recall(sql);
               return rules.follow(sql);
             });
-    engine = new PostgresEngine(database, record);
     Unnameable unnameable = new Unnameable();
     verifier = new PostgresVerifier(database, new Doctor(config), unnameable, rules);
+    engine = new PostgresEngine(database, record, verifier);
+    parts.register(engine.unsharing());
     reader = new RowReader(database);
     custody =
         new Custody(

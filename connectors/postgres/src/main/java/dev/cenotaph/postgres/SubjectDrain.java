@@ -19,7 +19,7 @@ import java.util.TreeMap;
 /**
  * Does the {@link Drain}'s work for single subjects, while a long transaction keeps it from being
  * done for all. Each round waits only for the writers whose {@link Announcements} name the subject,
- * or a key that the earlier rounds have shown to be the subject's. Engine loop only.
+ * or a key that the earlier rounds have shown to be the subject's.
  */
 final class SubjectDrain {
   private static final Duration PATIENCE = Duration.ofMillis(250);

@@ -50,6 +50,13 @@ final class Sweeper {
       INSERT INTO cenotaph.key SELECT %s, c.subject, c.generation, %s, 0 FROM ONLY %s t, LATERAL (%s) c
       WHERE %s ON CONFLICT DO NOTHING""";
 
+  /** Which of a subject's rows a batch deals with. */
+  enum Reach {
+    ALL,
+    /** Those that have a live owner too. They are credited to the sweep that takes the rest. */
+    SHARED
+  }
+
   private final Sql sql;
   private final Schema schema;
   private final Targets targets;
@@ -79,18 +86,29 @@ final class Sweeper {
   /**
    * Returns how many of each target's rows were deleted, anonymized or left to their other owners.
    */
-  Map<Target, Long> sweep() throws SQLException {
+  Map<Target, Long> sweep(Reach reach) throws SQLException {
     sql.run("SELECT cenotaph_private.begin_sweep(?)", (Object) targets.subjects());
     for (PersonalTable table : schema.tables) {
       if (table.anonymizes() || table.links.size() > 1) {
         for (Link link : table.links) {
-          cut(link);
+          cut(link, reach);
         }
       }
       for (Link.Via link : Shares.links(table)) {
         anonymizeShared(link);
       }
     }
+    if (reach == Reach.ALL) {
+      deleteTheRest();
+    } else {
+      CoOwners.credit(sql, changed);
+    }
+    // A deferred trigger would run at the commit, after the checks and under another search path.
+    sql.script("SET CONSTRAINTS ALL IMMEDIATE");
+    return changed;
+  }
+
+  private void deleteTheRest() throws SQLException {
     for (SweepOrder.Step step : SweepOrder.of(schema)) {
       List<Link> links =
           step.tables().stream()
@@ -106,9 +124,6 @@ final class Sweeper {
     }
     CoOwners.redeem(sql, schema, open(this::room, targets.from()))
         .forEach((target, rows) -> changed.merge(target, rows, Long::sum));
-    // A deferred trigger would run at the commit, after the checks and under another search path.
-    sql.script("SET CONSTRAINTS ALL IMMEDIATE");
-    return changed;
   }
 
   /** Throws if a target of which nothing more could be swept has rows that others refer to. */
@@ -121,9 +136,13 @@ final class Sweeper {
   }
 
   /** Takes the subject out of the rows that stay. */
-  private void cut(Link link) throws SQLException {
+  private void cut(Link link, Reach reach) throws SQLException {
     PersonalTable table = link.table();
-    String stays = table.anonymizes() ? "true" : hasAnotherOwner(link);
+    String stays =
+        switch (reach) {
+          case ALL -> table.anonymizes() ? "true" : hasAnotherOwner(link);
+          case SHARED -> claims.anyLive(table.linksOtherThan(link), "t");
+        };
     List<String> changes = new ArrayList<>();
     if (link instanceof Link.Direct direct && direct.generation() != null) {
       changes.add(direct.generation().sql() + " = 1");

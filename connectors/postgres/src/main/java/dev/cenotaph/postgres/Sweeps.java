@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A sweep's two transactions: the join keys first, and then a batch of rows. Engine loop only. */
+/** A sweep's two transactions: the join keys first, and then a batch of rows. One thread only. */
 final class Sweeps {
   /**
    * Rows inserted so far into tables that no sweep reaches. It is empty if no sweep can add any.
@@ -28,6 +28,7 @@ final class Sweeps {
 
   private final Database.Link link;
   private final ErasureRecord record;
+  private final Sweeper.Reach reach;
 
   /**
    * Those whose last batch was full. Recording all their keys again for each would be quadratic.
@@ -37,7 +38,8 @@ final class Sweeps {
   /** It serves the batches that have no keys to record. One that finds it outdated rolls back. */
   private @Nullable Schema lastRead;
 
-  Sweeps(Database.Link link, ErasureRecord record) {
+  Sweeps(Database.Link link, ErasureRecord record, Sweeper.Reach reach) {
+    this.reach = reach;
     this.link = link;
     this.record = record;
   }
@@ -96,8 +98,8 @@ final class Sweeps {
           Map<String, Long> before = insertedElsewhere(sql);
           Sweeper sweeper = new Sweeper(sql, schema, targets, limit, cursors);
           sql.followIndexes();
-          Map<Target, Long> changed = sweeper.sweep();
-          if (!byPlace) {
+          Map<Target, Long> changed = sweeper.sweep(reach);
+          if (!byPlace && reach == Sweeper.Reach.ALL) {
             sweeper.requireUnblocked();
           }
           // A trigger may have changed other rows, and kept those that were to go.

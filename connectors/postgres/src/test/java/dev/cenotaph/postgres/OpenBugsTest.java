@@ -6,17 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The right behaviour, where the README's known issues say that it is lacking. */
 class OpenBugsTest extends AttachedBank {
   @Test
-  void aSharedRowDoesNotShowItsErasedOwnerBeforeTheSweep() throws Exception {
+  void aSharedRowDoesNotShowItsErasedOwnerDuringAFault() throws Exception {
     add(
         "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('ann', 'bo')",
         "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+    server.sql("CREATE TABLE unlisted (gift text)");
     fence("ann", 2);
+    store.engine().conceal(Duration.ofMinutes(1));
     List<String> seen = sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
 
     expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));

@@ -181,10 +181,8 @@ public final class Mirror {
     long last = Math.min(fences.position(), installed + FENCES_PER_INSTALL);
     boolean whole = last == fences.position();
     HeldLease.End end = lease.end();
-    boolean grant =
-        condition == Condition.SERVING
-            && whole
-            && end.nanos() - grantedUntil >= WORTH_RENEWING_NANOS;
+    boolean serving = condition == Condition.SERVING && whole;
+    boolean grant = serving && end.nanos() - grantedUntil >= WORTH_RENEWING_NANOS;
     long began = loop.nanos();
     if (last < first && !grant) {
       level(began);
@@ -200,6 +198,9 @@ public final class Mirror {
           if (grant) {
             engine.grant(() -> end.left(loop));
             grantedUntil = end.nanos();
+          }
+          if (serving) {
+            engine.conceal();
           }
         },
         () ->

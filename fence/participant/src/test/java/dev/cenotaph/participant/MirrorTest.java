@@ -60,6 +60,17 @@ class MirrorTest {
   }
 
   @Test
+  void anEngineConcealsWhatAFenceCannotBeforeThatFenceIsReported() {
+    start();
+
+    authority.fence("ann");
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(authority.reported).isEqualTo(1);
+    assertThat(database.concealedUnreported).isEqualTo(1);
+  }
+
+  @Test
   void aQuarantinedEngineLosesItsLeaseUntilItIsSwept() {
     authority.confirmed = Positions.of(authority.fence("ann"));
     database.leaseEndsAt = loop.nanos() + Duration.ofMinutes(1).toNanos();
@@ -229,6 +240,7 @@ class MirrorTest {
     boolean installFails;
     long rows;
     int sweeps;
+    long concealedUnreported;
 
     boolean leased() {
       return leaseEndsAt - loop.nanos() > 0;
@@ -255,6 +267,13 @@ class MirrorTest {
     @Override
     public void grant(Supplier<Duration> left) {
       leaseEndsAt = loop.nanos() + left.get().toNanos();
+    }
+
+    @Override
+    public void conceal() {
+      if (authority.reported < head.getPosition()) {
+        concealedUnreported = head.getPosition();
+      }
     }
 
     @Override

@@ -1,0 +1,91 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What co-owners see between an erasure's acknowledgement and its sweep. */
+class UnsharingTest extends AttachedBank {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final String GIFTS = "SELECT concat(sender, '>', receiver, ':', card) FROM gifts";
+
+  @BeforeEach
+  void addTables() throws Exception {
+    add(
+        """
+        CREATE TABLE gifts (sender text, receiver text, card text);
+        CREATE TABLE holders (who text, pot int); CREATE TABLE statements (pot int, heading text);
+        INSERT INTO gifts VALUES ('cy', 'bo', 'from Cy'), ('cy', NULL, 'alone'), ('di', 'bo', 'from Di');
+        INSERT INTO holders VALUES ('cy', 1), ('bo', 1); INSERT INTO statements VALUES (1, 'Cy and Bo')""",
+        """
+        {"name": "public.gifts", "subject": ["sender", "receiver"], "anonymize": ["card"]},
+        {"name": "public.holders", "subject": "who"},
+        {"name": "public.statements", "anonymize": ["heading"],
+         "via": {"table": "public.holders", "on": {"pot": "pot"}}}""");
+  }
+
+  @Test
+  void theErasedOwnerIsGoneFromSharedRowsAndNothingElseIsSwept() throws Exception {
+    fence("cy", 2);
+    store.engine().conceal(MINUTE);
+
+    assertThat(sql(app, GIFTS)).containsExactlyInAnyOrder(">bo:", "di>bo:from Di");
+    assertThat(sql(app, "SELECT concat(pot, heading) FROM statements")).containsExactly("1");
+    assertThat(server.sql(GIFTS)).contains("cy>:alone");
+    assertThat(List.of(sweep("cy", 100), left("cy"))).containsExactly(4L, 0L);
+  }
+
+  @Test
+  void aLockedRowDelaysNeitherTheAcknowledgementNorOthersAndIsClearedLater() throws Exception {
+    Connection bo = connect("app");
+    sql(bo, "BEGIN; SELECT FROM gifts WHERE sender = 'cy' FOR UPDATE");
+    fence("cy", 2);
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+    assertThat(sql(app, GIFTS)).containsExactlyInAnyOrder("cy>bo:from Cy", ">bo:");
+
+    sql(bo, "COMMIT");
+
+    awaitGifts(">bo:", ">bo:");
+  }
+
+  @Test
+  void soIsOneThatWasBeingWritten() throws Exception {
+    Connection writer = connect("app");
+    sql(writer, "BEGIN; INSERT INTO gifts VALUES ('di', 'cy', 'late')");
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+
+    sql(writer, "COMMIT");
+
+    awaitGifts("cy>bo:from Cy", "cy>:alone", ">bo:", ">cy:");
+  }
+
+  @Test
+  void noLinkIsCutDuringAFault() throws Exception {
+    server.sql("CREATE TABLE wrappings (gift text)");
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+    assertThat(sql(app, GIFTS)).contains("di>bo:from Di");
+
+    server.sql("DROP TABLE wrappings");
+
+    awaitGifts("cy>bo:from Cy", "cy>:alone", ">bo:");
+  }
+
+  private void awaitGifts(String... expected) {
+    await()
+        .atMost(MINUTE)
+        .untilAsserted(
+            () -> {
+              store.engine().conceal();
+              assertThat(sql(app, GIFTS)).containsExactlyInAnyOrder(expected);
+            });
+  }
+}
