@@ -14,7 +14,7 @@ A sweep waited for everyone who held a write lock on a personal table, since the
 
 ## Fix
 
-A writer takes a shared advisory lock for each subject and join key of a row before the row is judged. If the wait for all writers passes a second,
+A writer takes a shared advisory lock for each subject and join key of a row before the row is judged. If the wait for all writers passes 100 ms,
 the sweep waits only for those whose locks name its subject or that subject's keys, once for each join. The erasure names the process, or the
 prepared transaction's id. A statement that began before the fence, and reaches the subject later, has that row judged by the newest fences.
 

@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
  */
 final class OpenWriters {
   static final Duration POLL = Duration.ofMillis(5);
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofMillis(100);
 
   /** A transaction that has met every fence up to {@code knows}. */
   private record Seen(long knows, Stopwatch age) {}

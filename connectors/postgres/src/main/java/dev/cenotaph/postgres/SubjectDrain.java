@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * or a key that the earlier rounds have shown to be the subject's.
  */
 final class SubjectDrain {
-  private static final Duration PATIENCE = Duration.ofMillis(250);
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   /** A subject that is forgotten starts again. */
   private static final int MOST_REMEMBERED = 65_536;
