@@ -1,16 +1,22 @@
 package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ControlView;
+import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Mark;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,13 +40,15 @@ record Histories(
    * show that leader's term.
    */
   List<Image> unvouched() {
-    List<Image> current = current();
-    long disks =
-        images.stream()
-            .filter(image -> !image.isBackup() && !image.fenceEnd().equals(LogPosition.NONE))
-            .filter(image -> current.stream().anyMatch(disk -> disk.era() == image.era()))
-            .count();
-    return disks > members / 2 ? List.of() : current;
+    Map<Long, Long> disks =
+        images.stream().filter(Histories::isUsedDisk).collect(groupingBy(Image::era, counting()));
+    return standing().stream()
+        .filter(image -> isUsedDisk(image) && disks.getOrDefault(image.era(), 0L) <= members / 2)
+        .toList();
+  }
+
+  private static boolean isUsedDisk(Image image) {
+    return !image.isBackup() && !image.fenceEnd().equals(LogPosition.NONE);
   }
 
   /** How much of a disk's fence log is known to have been committed. */
@@ -107,6 +115,29 @@ record Histories(
     long last = controls.saved().getMark().getNumber();
     return controls.holds().rollback().isPresent()
         || witnessed.stream().anyMatch(m -> m.getNumber() <= last && !controls.remembers(m));
+  }
+
+  /**
+   * Whether a recovery that has erased nobody since is better begun again from an image that it
+   * lacked. It had to register or retire stores anew, which that image has signed as they were.
+   */
+  boolean redoes(Image image, Image recovered) {
+    Map<Long, Long> lastTerms = recovered.view().controls().saved().getLastTermsMap();
+    return recovered.length() == recovered.view().recoveredAt()
+        && !lastTerms.isEmpty()
+        && image.era() == Collections.max(lastTerms.keySet())
+        && image.fenceEnd().term() >= recovered.lastTermIn(image.era())
+        && !putBack(image)
+        && !recovered.hasRegistryOf(image, Integer.MAX_VALUE)
+        && !askedAgain(recovered);
+  }
+
+  /** Whether an erasure may have been acknowledged again since the recovery, with no new fence. */
+  private static boolean askedAgain(Image recovered) {
+    return LongStream.iterate(0, after -> after < recovered.length(), after -> after + Chain.PAGE)
+        .boxed()
+        .flatMap(after -> recovered.fences(after, Chain.PAGE).stream())
+        .anyMatch(f -> SubjectCalls.of(recovered.view(), f.getSubject()).last() > recovered.era());
   }
 
   boolean allMarked() {

@@ -164,9 +164,15 @@ final class Image implements Chain, Closeable {
         return false;
       }
     }
+    return state.hasRegistryOf(this, signed);
+  }
+
+  /** Whether its registry begins with the first lines of another's, as that was loaded. */
+  boolean hasRegistryOf(Image other, int lines) {
+    List<Entry> theirs = Entry.ofRegistry(other.asLoaded().stores());
+    int count = Math.min(lines, theirs.size());
     return Iterables.elementsEqual(
-        Iterables.limit(Entry.ofRegistry(requireNonNull(loaded).stores()), signed),
-        Iterables.limit(Entry.ofRegistry(state.view().stores()), signed));
+        theirs.subList(0, count), Iterables.limit(Entry.ofRegistry(view().stores()), count));
   }
 
   /** How many of its fences have no known requester. */

@@ -71,7 +71,7 @@ final class Rebuild {
         latest.add(image);
       }
     }
-    state =
+    Image newest =
         latest.stream()
             .filter(this::followed)
             .max(
@@ -79,6 +79,11 @@ final class Rebuild {
                     .thenComparing(image -> !histories.putBack(image))
                     .thenComparing(Image::fenceEnd))
             .orElseGet(empty);
+    state =
+        latest.stream()
+            .filter(image -> followed(image) && histories.redoes(image, newest))
+            .findFirst()
+            .orElse(newest);
     forks = latest.stream().filter(image -> !image.equals(state)).toList();
     histories.images().stream()
         .filter(image -> !standing.contains(image))

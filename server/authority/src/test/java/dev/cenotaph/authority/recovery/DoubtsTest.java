@@ -77,6 +77,16 @@ class DoubtsTest {
   }
 
   @Test
+  void itIsInDoubtTooWhenTheDiskReturnsAfterARestore() throws IOException {
+    Timeline backup = now.copy();
+    Timeline leader = now.deposed().erase("ann");
+    Result first = found.store("ledger-0", now).backup(backup).recover();
+
+    assertThatThrownBy(found.disk("a", leader).disk("b", first).disk("c", first)::recover)
+        .hasMessageContaining("erasure of ann");
+  }
+
+  @Test
   void aMistypedNameErasesNobody() throws IOException {
     found.store("ledger-0", now).disk("a", now.erase("ann")).ruling(true, "anne");
 

@@ -3,8 +3,11 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.recovery.Survivors.Result;
+import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.protocol.v1.Directives;
@@ -74,6 +77,27 @@ class SurvivingOrdersTest {
 
     assertThat(result.state().view().storesInService()).containsExactly("notes");
     assertThat(result.notes()).anyMatch(note -> note.contains("the last store"));
+  }
+
+  @Test
+  void aRestoreThatIsRedoneShowsTheRegistrationsThatTheNewerBackupSigned() throws IOException {
+    Change.Builder add =
+        Change.newBuilder().setRegister(Register.newBuilder().setStore("cache").setShards(1));
+    Result first = found.backup(now.copy()).recover();
+    first.state().apply(add);
+    first
+        .state()
+        .apply(
+            Change.newBuilder()
+                .setControl(Control.newBuilder().setPlace(Hold.newBuilder().setSubject("bo"))));
+    now.apply(add).erase("ann");
+
+    View second = found.disk("a", first).backup(now).recover().state().view();
+
+    assertThat(second.stores())
+        .map(StoreStatus::registered)
+        .isEqualTo(now.view().stores().stream().map(StoreStatus::registered).toList());
+    assertThat(second.controls().holds().activeOn("bo")).hasSize(1);
   }
 
   private static SweepControl.Builder ledger() {
