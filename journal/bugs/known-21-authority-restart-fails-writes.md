@@ -38,5 +38,9 @@ None.
 
 A larger gate only moves the limit. Not reading from a stream while the gate is full was rejected on paper: writes that sit in the
 socket past the client's deadline would end as unknown, where today they are known not to be stored. Raising the bench's limit would
-loosen the test. What is left is to make the authority start sooner. One run to find where its 7 s go gave nothing, because it
-printed the wrong log files.
+loosen the test. What is left is to make the authority start sooner.
+
+One restart of three idle nodes was traced with `-Xlog:class+load`, on a busy machine and with only the first compiler. A node loaded
+12,000 classes and had caught up after about 6.1 s: 1.9 s before it began its gRPC server, 1.1 s for that and HTTP, 1.4 s to open the fence
+group, and 1.7 s for the audit group, the poll and the election. No step stands out, so reordering them would gain little. A
+class-data archive is the next thing to try. It was not built, since the machine was too busy to run the workload.

@@ -21,6 +21,7 @@ certificate says `authority_recovered`, and its page says what that means for th
 ## Test
 
 `SurvivingLayoutTest.aWriteOffCountsIfTheNewestStateOfItsShardShowsIt`, and `AuthorityBackupTest.aBackupRevivesNoKeyAndForgetsNoStore`.
+The first fails under the mutant `recovery-takes-old-write-offs`. No test repeats a write-off on a cluster.
 
 ## Cost
 

@@ -21,6 +21,7 @@ says to look for those.
 ## Test
 
 `RebuildTest.aHoldThatARequestWaitsForExpiresOnceTheHoldsAreConfirmed`. `TokensTest` expected the expiry to go, and now expects it to stay.
+The first fails under the mutant `recovery-ends-expiries`.
 
 ## Cost
 

@@ -19,6 +19,7 @@ The recovery checks it, against the configuration and every disk and backup, les
 ## Test
 
 `SurvivingTokensTest.anOperatorsTokenCountsIfADiskOrTheBackupHasItAndNobodyRevokedIt`.
+It fails under the mutant `recovery-knows-only-configured-tokens`.
 
 ## Cost
 

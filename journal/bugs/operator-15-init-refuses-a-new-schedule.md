@@ -19,6 +19,7 @@ It leaves out the schedule too.
 ## Test
 
 `DeploymentTest.aStoresScheduleCanChange`, in the launcher.
+It fails under the mutant `schedule-is-fixed`.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A dead letter's entry now says whether the log has it. Each new primary logs tho
 ## Test
 
 `QueueEngineTest.aDeadLetterOfAnEarlierReleaseIsOfferedUntilTheLogHasIt`.
+It fails under the mutant `old-dead-letters-stay-unlogged`. It covers the engine, and not the primary's call of it.
 
 ## Cost
 

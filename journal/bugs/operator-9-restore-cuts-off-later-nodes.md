@@ -22,6 +22,7 @@ configuration. A store's list says only which nodes joined later. No token is ta
 ## Test
 
 `SurvivingTokensTest.aNodeThatJoinedAfterTheBackupKeepsItsTokenAndAddress`.
+It fails under the mutant `recovery-forgets-newcomers`.
 
 ## Cost
 

@@ -20,6 +20,7 @@ Between eras, the trail with more checkpoints is kept, and the earlier on a tie.
 ## Test
 
 `RebuildTest.itAlsoKeepsThatBackupsTrailInItsOrderAndEverySourcesKeys`.
+It fails under the mutants `recovery-keeps-the-newest-trail` and `recovery-drops-keys`.
 
 ## Cost
 
