@@ -16,7 +16,7 @@ then matched the merged lines.
 
 ## Fix
 
-If a recovered state has acknowledged no erasure since, lacks another source's registrations or
+If a recovered state has acknowledged no erasure and no change of stores since, lacks another source's registrations or
 retirements as that has them, and the source is at least as far on in the era that the recovery began from, the new recovery begins
 from that source. The recovered disks are merged as a fork.
 
@@ -30,4 +30,4 @@ By reading, if the first restore's authority has erased someone, its state is ke
 
 ## What failed
 
-Nothing.
+The first version also gave way to an older source when a store had been retired after the recovery. `theLastStoreStaysInService` showed it.

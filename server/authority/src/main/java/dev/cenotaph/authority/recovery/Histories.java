@@ -118,12 +118,19 @@ record Histories(
   }
 
   /**
-   * Whether a recovery that has erased nobody since is better begun again from an image that it
-   * lacked. It had to register or retire stores anew, which that image has signed as they were.
+   * Whether a recovery that has seen no erasure and no change of stores since is better begun again
+   * from an image that it lacked. It had to register or retire stores anew, which that image has
+   * signed as they were.
    */
   boolean redoes(Image image, Image recovered) {
     Map<Long, Long> lastTerms = recovered.view().controls().saved().getLastTermsMap();
     return recovered.length() == recovered.view().recoveredAt()
+        && recovered.view().stores().stream()
+            .flatMap(
+                store ->
+                    Stream.concat(
+                        Stream.of(store.registered()), Stream.ofNullable(store.retired())))
+            .noneMatch(decision -> decision.revision() > recovered.era())
         && !lastTerms.isEmpty()
         && image.era() == Collections.max(lastTerms.keySet())
         && image.fenceEnd().term() >= recovered.lastTermIn(image.era())

@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.state;
 
+import static dev.cenotaph.authority.state.SubjectCalls.SPARED;
+import static dev.cenotaph.authority.state.SubjectCalls.SUBJECT;
+
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HeldRequest;
@@ -33,8 +36,6 @@ import java.util.stream.IntStream;
  */
 final class CallLedger {
   private static final String CONFIRMATION = "confirmation";
-  private static final String SUBJECT = "subject ";
-  private static final String SPARED = "spared ";
   private static final String ANY_SPARED = "any spared";
 
   private static final String TURN = "turn ";

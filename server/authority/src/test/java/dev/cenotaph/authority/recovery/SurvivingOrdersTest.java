@@ -83,8 +83,7 @@ class SurvivingOrdersTest {
   void aRestoreThatIsRedoneShowsTheRegistrationsThatTheNewerBackupSigned() throws IOException {
     Change.Builder add =
         Change.newBuilder().setRegister(Register.newBuilder().setStore("cache").setShards(1));
-    Result first = found.backup(now.copy()).recover();
-    first.state().apply(add);
+    Result first = found.backup(now.copy().apply(add)).recover();
     first
         .state()
         .apply(
