@@ -25,7 +25,7 @@ A store with a fence that the authority lacks is `diverged`. It opens once the a
 ## Test
 
 `ExternalRecoveryTest`, on real Redis and PostgreSQL. `MirrorTest.anEngineWithALostFenceIsDivergedUntilTheAuthorityHasThatFenceAgain`, and two
-cases in `RebuildTest`.
+cases in `RebuildTest`. `ExternalRecoveryTest` fails under the mutant `agent-at-rest-shows-nothing`.
 
 ## Cost
 

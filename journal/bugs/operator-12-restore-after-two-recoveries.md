@@ -20,7 +20,9 @@ make the number overflow.
 
 ## Test
 
-`AuthorityRecoveryTest.aRecoveryThatIsCutShortCanBeRunAgainAndALostStoreStaysPending` ends by losing every disk after two recoveries.
+`NextEraTest`, which fails under the mutant `recovery-ignores-stores-numbers`.
+`AuthorityRecoveryTest.aRecoveryThatIsCutShortCanBeRunAgainAndALostStoreStaysPending` ends by losing every disk after two recoveries,
+but it passed under that mutant, so it does not show the bug.
 
 ## Cost
 

@@ -166,7 +166,7 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /** The stores show how high an earlier recovery went, if every disk of that one is lost. */
-  private static long nextEra(List<Image> images, List<StoreCopy> stores, List<ShardState> shards) {
+  static long nextEra(List<Image> images, List<StoreCopy> stores, List<ShardState> shards) {
     LongStream heard =
         LongStream.concat(
             shards.stream().mapToLong(ShardState::getVersion),

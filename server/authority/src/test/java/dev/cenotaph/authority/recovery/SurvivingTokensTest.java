@@ -34,7 +34,7 @@ class SurvivingTokensTest {
   private static final Grant FIRST = Grant.of("first", Role.OPERATOR, "first's");
   private static final Grant NOTES = Grant.of("notes-0", Role.NODE, "notes'");
 
-  private static final class Uncalled extends Channel {
+  static final class Uncalled extends Channel {
     @Override
     public <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method, CallOptions options) {
       throw new AssertionError("Only the survey's answer is needed");
