@@ -1,8 +1,11 @@
 package dev.cenotaph.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
@@ -172,7 +175,10 @@ public final class StoreClient {
     return call(shards.get(shard), RowsGrpc.getScanMethod(), scanRequest(shard, cursor, limit));
   }
 
-  /** Up to {@code limit} matches: each shard's best, then each shard's second best, and so on. */
+  /**
+   * Up to {@code limit} matches: each shard's best, then each shard's second best, and so on. A
+   * shard gives at most {@link Limits#PAGE_ROWS}, so this fails if it would have to give more.
+   */
   public CompletableFuture<List<Row>> search(String query, int limit) {
     SearchRequest.Builder request = SearchRequest.newBuilder().setQuery(query).setLimit(limit);
     return Futures.all(
@@ -342,6 +348,12 @@ public final class StoreClient {
 
   private static List<Row> interleave(List<List<Row>> pages, int limit) {
     int longest = pages.stream().mapToInt(List::size).max().orElse(0);
+    checkArgument(
+        limit <= Limits.PAGE_ROWS
+            || longest < Limits.PAGE_ROWS
+            || pages.stream().mapToInt(List::size).sum() >= limit,
+        "A shard gives at most %s matches; lower the limit, or narrow the query",
+        Limits.PAGE_ROWS);
     return IntStream.range(0, longest)
         .boxed()
         .flatMap(

@@ -154,6 +154,19 @@ class ReadsAndBlobsTest {
         .containsExactly("a1", "b1", "a2");
   }
 
+  @Test
+  void aSearchForMoreThanAShardGivesFailsAndIsNotCutShort() throws Exception {
+    FakeRows shard = new FakeRows();
+    for (int i = 0; i < 1000; i++) {
+      shard.jobs.add(Row.newBuilder().setKey("k" + i).build());
+    }
+    cluster.store("search", StoreKind.SEARCH, shard);
+    StoreClient search = cluster.client(ClientOptions.DEFAULT).store("search");
+
+    assertThat(search.search("q", 1000).join()).hasSize(1000);
+    assertThatThrownBy(search.search("q", 1001)::join).hasMessageContaining("at most 1000");
+  }
+
   private static byte[] random(int length) {
     byte[] bytes = new byte[length];
     new Random(1).nextBytes(bytes);

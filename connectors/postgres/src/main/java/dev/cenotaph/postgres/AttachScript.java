@@ -56,7 +56,7 @@ final class AttachScript {
             SET LOCAL cenotaph.changing = on;
 
             """);
-    if (format > 0 && format < Attachment.FORMAT) {
+    if (format > 0) {
       script.append(Sql.resource("lock-tables.sql"));
     }
     sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));

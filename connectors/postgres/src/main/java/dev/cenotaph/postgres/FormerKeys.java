@@ -4,6 +4,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the claims of keys' former holders. {@link KeyHolders} notes one even if it sees no row
@@ -11,13 +12,19 @@ import java.util.List;
  * must not reach the next row that is written, or outlast its subject's erasure.
  */
 final class FormerKeys {
-  /** By then any such transaction should have ended, and an entry is first checked. */
-  private static final String LONGEST_WRITER = "interval '10 minutes'";
+  private static final String ANY_DUE =
+      "SELECT EXISTS (SELECT FROM cenotaph.former WHERE check_at < now())";
 
+  private static final String OLDEST_OPEN =
+      "SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint";
+
+  /** A transaction in the future is one of the server that a dump came from. */
   private static final String TAKE_DUE =
       """
-      UPDATE cenotaph.former SET check_at = now() + '1 day' WHERE ctid = ANY (ARRAY(
-        SELECT ctid FROM cenotaph.former WHERE check_at < now() ORDER BY check_at LIMIT 5000 FOR UPDATE SKIP LOCKED))
+      UPDATE cenotaph.former SET check_at = now() + '1 day', checked = true WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM cenotaph.former WHERE check_at < now()
+          AND (checked OR left_by::text::bigint < ? OR left_by > pg_current_xact_id())
+        ORDER BY check_at LIMIT 5000 FOR UPDATE SKIP LOCKED))
       RETURNING 1""";
 
   private static final String APPLY_RETAKEN =
@@ -33,14 +40,24 @@ final class FormerKeys {
     }
   }
 
-  private FormerKeys() {}
+  /** At some moment, the oldest open transaction, and one that began after all that were open. */
+  private record Moment(long oldest, long later) {}
+
+  private @Nullable Moment awaited;
+
+  /** Transactions before this one ended before any writer that is still open began. */
+  private long settled;
 
   /** Drops entries that have come to lead to no row, or to rows that someone else now holds. */
-  static boolean tidy(Sql sql) throws SQLException {
+  synchronized boolean tidy(Sql sql) throws SQLException {
     if (sql.holds("SELECT EXISTS (TABLE cenotaph.retaken)")) {
       sql.run(APPLY_RETAKEN);
     }
-    if (sql.texts(TAKE_DUE).isEmpty()) {
+    if (!sql.holds(ANY_DUE)) {
+      return false;
+    }
+    followWriters(sql);
+    if (sql.texts(TAKE_DUE, settled).isEmpty()) {
       return false;
     }
     for (List<Use> alike : byKind(Schema.read(sql))) {
@@ -53,6 +70,18 @@ final class FormerKeys {
                   first.test(new Claims().joinsLiveRow(first.link, "k"))));
     }
     return true;
+  }
+
+  private void followWriters(Sql sql) throws SQLException {
+    long later = sql.number("SELECT pg_current_xact_id()::text::bigint");
+    long oldest = sql.number(OLDEST_OPEN);
+    Moment moment = awaited == null ? new Moment(oldest, later) : awaited;
+    if (oldest >= moment.later) {
+      settled = moment.oldest;
+      awaited = null;
+    } else {
+      awaited = moment;
+    }
   }
 
   /** For a sweep, which has waited for every writer. */
@@ -80,13 +109,12 @@ final class FormerKeys {
           drops.append(
               """
               IF EXISTS (SELECT FROM cenotaph.former f WHERE f.hash = %1$s
-                  AND CASE WHEN f.left_at < now() - %2$s THEN true ELSE NOT cenotaph_private.unseen_writes(ARRAY[%3$s]) END) THEN
-                DELETE FROM cenotaph.former f WHERE f.hash = %1$s AND CASE WHEN f.kind = %4$s THEN NOT %5$s END;
+                  AND CASE WHEN f.checked THEN true ELSE NOT cenotaph_private.unseen_writes(ARRAY[%2$s]) END) THEN
+                DELETE FROM cenotaph.former f WHERE f.hash = %1$s AND CASE WHEN f.kind = %3$s THEN NOT %4$s END;
               END IF;
               """
                   .formatted(
                       use.form.hash("NEW"),
-                      LONGEST_WRITER,
                       Quote.list(alike, each -> Integer.toString(each.link.table().id)),
                       Quote.text(use.form.kind()),
                       leadsToRows(alike)));

@@ -194,11 +194,13 @@ final class KeyHolders {
         IF NOT %s THEN
           EXECUTE format(%s, " part");
           EXECUTE format(%s, " part");
+          %s
         END IF"""
         .formatted(
             Quote.any(schema.enforcing(link), key -> key.stands(link.table().name)),
             FenceScript.format(dropTaken(link, part, "t")),
-            FenceScript.format(noteFormer(link, part, "t", hasRows(link))));
+            FenceScript.format(noteFormer(link, part, "t", hasRows(link))),
+            LeftBehind.noteUnseen(table));
   }
 
   /** Those who left before this row's owner must not share the key with it afterwards. */
@@ -215,7 +217,8 @@ final class KeyHolders {
             (SELECT coalesce(cenotaph_private.newest('position', NULL)::bigint, 0))
           FROM %s LATERAL (SELECT %s) k, LATERAL (%s) c
           WHERE %s AND c.standing AND %s ON CONFLICT (hash, subject, generation)
-          DO UPDATE SET n = excluded.n, position = excluded.position, left_by = excluded.left_by, left_at = excluded.left_at"""
+          DO UPDATE SET n = excluded.n, position = excluded.position, left_by = excluded.left_by, checked = false,
+            check_at = excluded.check_at"""
         .formatted(
             link.form().hash("k"),
             Quote.text(link.form().kind()),

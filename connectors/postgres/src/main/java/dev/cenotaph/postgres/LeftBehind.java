@@ -20,11 +20,9 @@ final class LeftBehind {
   private static final String TABLES =
       "SELECT relation::text FROM cenotaph.left_behind JOIN cenotaph.attached ON id = attached";
 
-  /** The partitions that have gone from tables which are still there, with their keys unnoted. */
+  /** The tables and partitions that have gone, or were emptied, with their keys unnoted. */
   private static final String LOST_PARTS =
-      """
-      FROM cenotaph.judged j WHERE NOT leaving AND j.relation NOT IN (SELECT relation FROM cenotaph.member)
-        AND attached IN (SELECT id FROM cenotaph.attached a JOIN pg_class c ON c.oid = a.relation)""";
+      "FROM cenotaph.judged j WHERE NOT leaving AND j.relation NOT IN (SELECT relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation)";
 
   private static final String HAS_COLUMN =
       "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::bigint AND attname = ?)";
@@ -44,6 +42,15 @@ final class LeftBehind {
   static List<StoreFault> faults(Sql sql) throws SQLException {
     return sql.list(
         TABLES, row -> Faults.of(StoreFault.Kind.COPY, row.getString(1), PROBLEM, true));
+  }
+
+  /** A statement for a part that is emptied of rows which its own snapshot may not show. */
+  static String noteUnseen(PersonalTable table) {
+    return """
+        IF current_setting('transaction_isolation') <> 'read committed' THEN
+          INSERT INTO cenotaph.judged VALUES (0, %d);
+        END IF;"""
+        .formatted(table.id);
   }
 
   /** For the agent, before it lists the faults. It reads the tables that join a lost partition. */

@@ -40,6 +40,7 @@ final class Surveyor {
   private final Doctor doctor;
   private final Unnameable unnameable;
   private final KnownRules rules;
+  private final FormerKeys formerKeys = new FormerKeys();
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
   private final CatalogCache<List<String>> repaired = new CatalogCache<>();
   private final CatalogCache<Survey> catalog = new CatalogCache<>();
@@ -53,7 +54,7 @@ final class Surveyor {
 
   Survey survey() throws IOException {
     try {
-      link.transaction(FormerKeys::tidy);
+      link.transaction(formerKeys::tidy);
     } catch (IOException e) {
       LOG.debug("Cannot yet check the former holders of keys: {}", e.getMessage());
     }

@@ -14,7 +14,8 @@ CREATE TABLE cenotaph.former (
   -- The newest fence and the transaction at the leaving. Whoever held the key then, and was live, has it still.
   position bigint NOT NULL DEFAULT 0,
   left_by xid8 NOT NULL DEFAULT pg_current_xact_id(),
-  left_at timestamptz NOT NULL DEFAULT now(),
+  -- The agent has seen every writer end that was open at the leaving.
+  checked boolean NOT NULL DEFAULT false,
   -- When the agent next looks whether it is still needed.
   check_at timestamptz NOT NULL DEFAULT now() + '10 minutes',
   n bigint NOT NULL DEFAULT nextval('cenotaph.key_order'),

@@ -1,4 +1,4 @@
--- An upgrade changes Cenotaph's own tables, which an app's statement uses after it has locked its
+-- An attach changes Cenotaph's own tables and views, which an app's statement uses after it has locked its
 -- own, and through a second connection that hides a deadlock from the server. So the apps' tables are
 -- locked first. Apps take those in any order, so a lock that does not come soon lets go of the others,
 -- before the server would end an app's transaction for it, and is the first in the next try.

@@ -5,5 +5,8 @@ UNION ALL
 SELECT count(*) || ' erasures still keep rows, which apps would see again'
 FROM cenotaph.reminder HAVING count(*) > 0
 UNION ALL
+SELECT count(DISTINCT subject) || ' erased subjects'' join keys would be forgotten, even by a later attach'
+FROM cenotaph.key WHERE kind LIKE 'key %' HAVING count(*) > 0
+UNION ALL
 SELECT count(DISTINCT subject) || ' subjects have left join keys, and any rows under those would lose their owner'
 FROM cenotaph.former WHERE kind <> 'padding' HAVING count(*) > 0

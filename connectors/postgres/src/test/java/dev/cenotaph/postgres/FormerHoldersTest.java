@@ -237,10 +237,48 @@ class FormerHoldersTest extends AttachedBank {
   }
 
   @Test
-  void detachSaysThatTheirClaimsWouldBeLost() throws Exception {
+  void theAgentDropsNoEntryWhileAWriterOfItsTimeIsOpen() throws Exception {
+    sql(app, "DELETE FROM letters");
+    Connection writer = connect("app");
+    sql(writer, "BEGIN; INSERT INTO letters VALUES ('a@x', 'slow')");
     sql(app, PAT_LEAVES);
+    server.sql("UPDATE cenotaph.former SET check_at = now() WHERE kind <> 'padding'");
+    store.verifier().survey();
+    sql(writer, "COMMIT");
+
+    erase("pat");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
+  @Test
+  void rowsThatATruncateCouldNotSeeTheParentsOfAreAFault() throws Exception {
+    Connection early = connect("app");
+    sql(early, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql(
+        app,
+        "INSERT INTO people VALUES ('kim', 'k@x'); INSERT INTO letters VALUES ('k@x', 'of kim')");
+    sql(early, "TRUNCATE people; COMMIT");
+
+    assertThat(store.verifier().survey().getFaultsList().toString())
+        .contains("letters has rows with no owner");
+  }
+
+  @Test
+  void soAreThoseWhoseParentIsRestoredWithoutThem() throws Exception {
+    add("DROP TABLE people CASCADE; CREATE TABLE people (id text, email text)", "");
+
+    assertThat(store.verifier().survey().getFaultsList().toString())
+        .contains("letters has rows with no owner");
+  }
+
+  @Test
+  void detachSaysThatTheirClaimsWouldBeLost() throws Exception {
+    sql(app, PAT_LEAVES + "; INSERT INTO people VALUES ('kim', 'k@x')");
+    erase("kim");
 
     assertThat(new Attachment(config).objectionsToDetaching())
+        .anyMatch(objection -> objection.startsWith("1 erased subjects' join keys"))
         .anyMatch(objection -> objection.startsWith("1 subjects have left join keys"));
   }
 

@@ -122,7 +122,9 @@ public final class PostgresCommand {
       footer = {"%nExamples:", "  cenotaph postgres detach bank.json"})
   void detach(
       @Parameters(paramLabel = "FILE") Path file,
-      @Option(names = "--force", description = "Even while it serves, or if that loses refusals or owners.")
+      @Option(
+              names = "--force",
+              description = "Even while it serves, or if that loses refusals or owners.")
           boolean force)
       throws IOException {
     Attachment attachment = new Attachment(PostgresConfig.read(file));
