@@ -3,6 +3,7 @@ package dev.cenotaph.authority.recovery;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.HoldBook;
@@ -49,7 +50,8 @@ final class HoldMerge {
   private final List<String> notes;
   private final ListMultimap<String, Found<Hold>> inForce = ArrayListMultimap.create();
   private final ListMultimap<String, HeldRequest> cancelled = ArrayListMultimap.create();
-  private final List<Found<HeldRequest>> waiting = new ArrayList<>();
+  private final ListMultimap<String, Found<HeldRequest>> waiting = LinkedListMultimap.create();
+  private final Set<Identity> carriedOut = new HashSet<>();
 
   /**
    * Reads the images, none of which may have been changed yet.
@@ -76,7 +78,11 @@ final class HoldMerge {
       if (request.getCancelledAtMs() != 0) {
         cancelled.put(request.getSubject(), request);
       } else if (request.getErasureId() == 0) {
-        waiting.add(new Found<>(request, generation(view, request.getSubject()), image));
+        waiting.put(
+            request.getSubject(),
+            new Found<>(request, generation(view, request.getSubject()), image));
+      } else {
+        carriedOut.add(Identity.of(request));
       }
     }
   }
@@ -103,10 +109,19 @@ final class HoldMerge {
   private Optional<Long> overtaken(String subject, long generation) {
     boolean ended =
         state.view().subject(subject).getErased()
-            || inForce.get(subject).stream()
-                .filter(hold -> hold.generation == generation)
-                .allMatch(hold -> endedIn(hold).isPresent());
+            || (inForce.get(subject).stream()
+                    .filter(hold -> hold.generation == generation)
+                    .allMatch(hold -> endedIn(hold).isPresent())
+                && waiting.get(subject).stream()
+                    .filter(request -> request.generation == generation)
+                    .allMatch(this::dealtWith));
     return tombstone(state.view(), subject, generation).filter(position -> ended);
+  }
+
+  /** Whether some history has carried out or cancelled this very request. */
+  private boolean dealtWith(Found<HeldRequest> request) {
+    return carriedOut.contains(Identity.of(request.record))
+        || withdrawn(request.record, request.in).isPresent();
   }
 
   private Optional<String> endedIn(Found<Hold> hold) {
@@ -233,7 +248,7 @@ final class HoldMerge {
     Set<Identity> known = requests(state).map(Identity::of).collect(toSet());
     Salvage.Builder found = Salvage.newBuilder();
     Set<String> waitedFor = new HashSet<>();
-    for (Found<HeldRequest> each : waiting) {
+    for (Found<HeldRequest> each : waiting.values()) {
       HeldRequest request = each.record;
       String subject = request.getSubject();
       boolean own = each.in.equals(state);

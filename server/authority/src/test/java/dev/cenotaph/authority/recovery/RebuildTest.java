@@ -238,6 +238,19 @@ class RebuildTest {
   }
 
   @Test
+  void norDoTheyIfTheirHistoryEndedTheHoldAndNeverHadTheRequest() throws IOException {
+    now.hold("ann");
+    Timeline lost = now.copy().lift("ann").erase("ann").reopen("ann");
+    now.erase("ann");
+
+    Result result = found.disk("a", now).backup(lost).store("ledger-0", lost).recover();
+
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
+    assertThat(holds(result).numbers().waiting().size()).isOne();
+    assertThat(result.notes()).anyMatch(note -> note.contains("erased and reopened"));
+  }
+
+  @Test
   void anOverruledErasureOfAHeldSubjectWaitsForTheHold() throws IOException {
     Timeline other = now.copy().erase("ann");
     now.hold("ann").erase("bo");
