@@ -39,7 +39,6 @@ primary key instead would hand a deleted row's owner to the next row with that k
 ## Cost
 
 A delete or a change of key in a parent looks for rows under the key, and `TRUNCATE` or dropping a partition does so for every row.
-A row that is written to a partition during that look is missed, and raises the patrol's alert.
 
 A table with `cenotaph_loose` is judged as one with two links. `attach` indexes the column only up to 8 MB, and `doctor` asks for
 the index above that. Rows that lost their parent before the upgrade still have no owner. If anyone has been erased, null join

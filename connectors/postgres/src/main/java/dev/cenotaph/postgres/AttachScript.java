@@ -46,6 +46,14 @@ final class AttachScript {
     List<Impersonal> impersonal = impersonal(schema);
     requireClassified(schema, impersonal);
     RuleCheck.require(sql, schema);
+    for (PersonalTable table : schema.tables) {
+      Schema.Entry was = choice.earlier(table.oid, table.name);
+      for (Link.Direct link : table.directLinks()) {
+        if (was != null && was.rule().retyped(link.column())) {
+          Spellings.requireStillFenced(sql, link);
+        }
+      }
+    }
 
     StringBuilder script =
         new StringBuilder(

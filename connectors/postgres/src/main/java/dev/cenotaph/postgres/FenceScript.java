@@ -100,7 +100,7 @@ final class FenceScript {
             "",
             column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column))
         + (gainsStamp() ? Stamps.add(table) : "")
-        + LooseRows.addColumn(table);
+        + LooseRows.addColumns(table);
   }
 
   private Set<Column> neededColumns() {
@@ -225,7 +225,7 @@ final class FenceScript {
       String orEscapes = " THEN true ELSE " + escapesThePolicy();
       triggers.put(
           "zzz_cen_update",
-          "BEFORE UPDATE%s%s%s OR %s END)%s"
+          "BEFORE UPDATE%s%s%s OR %s OR NOT cenotaph.sees_all() END)%s"
               .formatted(eachRow, announce("OLD", "NEW"), orEscapes, changesClaim(), judge));
       triggers.put(
           "zzz_cenotaph",
@@ -259,7 +259,7 @@ final class FenceScript {
         .formatted(MEMBER + MEMBER);
   }
 
-  /** Any other update was judged when the policy showed its row. */
+  /** Any other update was judged when the policy showed its row, unless a fence has come since. */
   private String changesClaim() {
     Link.Direct link = table.directLinks().get(0);
     // The numbers 1 and 1.0 are equal, and are different subjects.

@@ -102,6 +102,9 @@ final class FormerKeys {
    * another may have been writing one as the holder left.
    */
   static String beforeWrite(Schema schema, Link.Via link) {
+    if (!link.listed()) {
+      return "";
+    }
     StringBuilder drops = new StringBuilder();
     for (List<Use> alike : byKind(schema)) {
       for (Use use : alike) {

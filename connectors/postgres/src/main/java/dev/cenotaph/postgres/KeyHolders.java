@@ -71,13 +71,14 @@ final class KeyHolders {
             TableFunctions.AS_OWNER,
             "BEGIN\n" + forEachLink(this::record) + "END")
         + TableFunctions.function(
-            table.object("leave_all") + "(\" part\" regclass) RETURNS void",
+            table.object("leave_all") + "(\" part\" regclass, \" dropped\" boolean) RETURNS void",
             "SET jit = off",
             "BEGIN\n" + forEachLink(this::leaveAll) + "END")
         + TableFunctions.function(
             table.object("emptied") + "() RETURNS trigger",
             TableFunctions.AS_OWNER,
-            "BEGIN\nPERFORM %s(TG_RELID);\nRETURN NULL;\nEND".formatted(table.object("leave_all")))
+            "BEGIN\nPERFORM %s(TG_RELID, false);\nRETURN NULL;\nEND"
+                .formatted(table.object("leave_all")))
         + TableFunctions.function(
             table.object("holders") + "() RETURNS trigger",
             TableFunctions.AS_OWNER,
@@ -186,12 +187,12 @@ final class KeyHolders {
 
   /**
    * For a part that is truncated, dropped or detached. A foreign key leaves no rows under it, but
-   * the team may have dropped that key since.
+   * the team may have dropped that key since, and a DROP may take it along.
    */
   private String leaveAll(Link.Via link) {
     String part = "ONLY " + FenceScript.MEMBER + " t,";
     return """
-        IF NOT %s THEN
+        IF " dropped" OR NOT %s THEN
           EXECUTE format(%s, " part");
           EXECUTE format(%s, " part");
           %s
@@ -213,7 +214,7 @@ final class KeyHolders {
 
   private String noteFormer(Link.Via link, String from, String row, String leaves) {
     return """
-        INSERT INTO cenotaph.former SELECT DISTINCT %s, c.subject, c.generation, %s, %s,
+        INSERT INTO cenotaph.former SELECT DISTINCT ON (1, 2, 3) %s, c.subject, c.generation, %s, %s,
             (SELECT coalesce(cenotaph_private.newest('position', NULL)::bigint, 0))
           FROM %s LATERAL (SELECT %s) k, LATERAL (%s) c
           WHERE %s AND c.standing AND %s ON CONFLICT (hash, subject, generation)

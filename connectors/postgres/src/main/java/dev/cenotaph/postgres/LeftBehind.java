@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,6 @@ final class LeftBehind {
   /** The tables and partitions that have gone, or were emptied, with their keys unnoted. */
   private static final String LOST_PARTS =
       "FROM cenotaph.judged j WHERE NOT leaving AND j.relation NOT IN (SELECT relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation)";
-
-  private static final String HAS_COLUMN =
-      "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::bigint AND attname = ?)";
 
   private final Sql sql;
   private final int format;
@@ -82,9 +80,12 @@ final class LeftBehind {
     Rule before = was == null ? null : was.rule();
     // Until this attach, such a key cut its rows loose with no record.
     boolean nulled =
-        table.rule.nulledByKey()
+        !table.rule.nulled().isEmpty()
             && (foundBefore
-                || (anyErased && (before == null ? format == 1 : !before.nulledByKey())));
+                || (anyErased
+                    && (before == null
+                        ? format == 1
+                        : !before.nulled().containsAll(table.rule.nulled()))));
     for (Link.Via link : table.viaLinks()) {
       boolean unjudged =
           was == null || was.oid() != table.oid || !was.has(link) || lostItsKeys(link, was);
@@ -128,13 +129,18 @@ final class LeftBehind {
       throws SQLException {
     PersonalTable table = link.table();
     boolean anonymized = was != null && was.listed().anonymize() != null;
-    boolean loose = sql.holds(HAS_COLUMN, table.oid, LooseRows.KEY.name());
+    Map<String, Column> stored =
+        Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
+    List<Link> links =
+        table.links.stream()
+            .filter(each -> stored.containsKey(each.columns().get(0).name()))
+            .toList();
     return sql.holdsPlain(
         "SELECT EXISTS (SELECT FROM %s t WHERE %s AND %s AND %s)"
             .formatted(
                 table.name,
                 evenIfNull ? "true" : link.present("t"),
-                Quote.all(loose ? table.links : table.listedLinks(), this::leadsNowhere),
+                Quote.all(links, this::leadsNowhere),
                 anonymized && table.anonymizes()
                     ? unrecorded("key", "k.hash = " + KeyedHash.of(table.anonymizedKey("t")))
                     : "true"));

@@ -19,9 +19,9 @@ sealed interface Link {
   /** Those that are set to null to cut it. With none, the other table's rows hold the link. */
   List<Column> cutBy();
 
-  /** Whether the file names it. The link of {@link LooseRows} is the only other kind. */
+  /** Whether the file names it. Those of {@link LooseRows} are the only other kind. */
   default boolean listed() {
-    return !columns().contains(LooseRows.KEY);
+    return !columns().get(0).name().startsWith(LooseRows.NAME);
   }
 
   /** Whether each row states its generation for this link, in a column. */

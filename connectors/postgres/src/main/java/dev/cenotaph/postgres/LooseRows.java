@@ -1,25 +1,27 @@
 package dev.cenotaph.postgres;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a row with its owners when a foreign key sets its join column to null.
  *
- * <p>The row gets a random key in a column of its own, and its owners are filed as that key's
- * former holders. That column is one more join, to a table that has no rows, so the row is hidden,
- * exported and swept like any other whose parent has gone.
+ * <p>Each such join has a column of its own. The row gets a random key there, and the join's owners
+ * are filed as that key's former holders. The column is one more join, to a table that has no rows,
+ * so the row is hidden, exported and swept like any other whose parent has gone.
  */
 final class LooseRows {
-  static final Column KEY =
-      new Column("cenotaph_loose", "uuid", false, "", false, "", false, false);
+  static final String NAME = "cenotaph_loose";
 
   private static final Column SUBJECT = Column.added("subject", "text");
   private static final Column GENERATION = Column.added("generation", "bigint");
 
   private static final String NO_ROWS =
-      "(SELECT NULL::uuid AS %s, NULL::text AS subject, NULL::bigint AS generation WHERE false)"
-          .formatted(KEY.sql());
+      "(SELECT NULL::uuid AS %s, NULL::text AS subject, NULL::bigint AS generation WHERE false)";
 
   /**
    * About 8 MB. A larger table would stay locked while it is read, so doctor asks for the index.
@@ -28,29 +30,50 @@ final class LooseRows {
 
   private LooseRows() {}
 
-  /** Whether a foreign key can take a row's last owner away. */
-  static boolean canArise(Schema schema, PersonalTable table) {
+  /** The joins whose columns a foreign key can set to null, each as the file's {@code on}. */
+  static List<Map<String, String>> nulledJoins(Schema schema, PersonalTable table) {
     return table.viaLinks().stream()
-        .anyMatch(
-            link -> schema.foreignKeys.stream().anyMatch(key -> key.nulls() && key.backs(link)));
+        .filter(link -> schema.foreignKeys.stream().anyMatch(key -> key.nulls() && key.backs(link)))
+        .map(LooseRows::on)
+        .distinct()
+        .toList();
   }
 
-  /** The table's last link, if its rule has one. */
-  static Link.Via link(PersonalTable table) {
+  private static Map<String, String> on(Link.Via link) {
+    return link.pairs().stream()
+        .collect(toMap(pair -> pair.own().name(), pair -> pair.other().name()));
+  }
+
+  /** One for each of the rule's loose joins, in their order. */
+  static List<Column> columns(Rule rule) {
+    return IntStream.rangeClosed(1, rule.loose().size())
+        .mapToObj(
+            n ->
+                new Column(
+                    NAME + (n == 1 ? "" : "_" + n), "uuid", false, "", false, "", false, false))
+        .toList();
+  }
+
+  /** The table's next link, which is by one of those columns. */
+  static Link.Via link(PersonalTable table, Column key) {
     PersonalTable nowhere =
-        new PersonalTable(new Schema.Entry(table.id, 0, NO_ROWS, table.rule), Map.of());
+        new PersonalTable(
+            new Schema.Entry(table.id, 0, NO_ROWS.formatted(key.sql()), table.rule), Map.of());
     nowhere.links.add(new Link.Direct(nowhere, 1, SUBJECT, GENERATION));
     return new Link.Via(
         table,
         table.links.size() + 1,
         nowhere,
-        List.of(new Link.Pair(KEY, KEY, ValueType.of(KEY))),
-        List.of(KEY));
+        List.of(new Link.Pair(key, key, ValueType.of(key))),
+        List.of(key));
   }
 
-  static String addColumn(PersonalTable table) {
-    String body =
-        """
+  static String addColumns(PersonalTable table) {
+    return Quote.join(columns(table.rule), "", key -> "DO " + Quote.body(add(table, key)) + ";\n");
+  }
+
+  private static String add(PersonalTable table, Column key) {
+    return """
         BEGIN
           IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = %1$s::regclass AND attname = %2$s) THEN
             ALTER TABLE %3$s ADD %4$s uuid;
@@ -60,62 +83,70 @@ final class LooseRows {
             END IF;
           END IF;
         END"""
-            .formatted(
-                Quote.text(table.name),
-                Quote.text(KEY.name()),
-                table.name,
-                KEY.sql(),
-                MOST_PAGES_TO_INDEX);
-    return table.rule.loose() ? "DO " + Quote.body(body) + ";\n" : "";
+        .formatted(
+            Quote.text(table.name),
+            Quote.text(key.name()),
+            table.name,
+            key.sql(),
+            MOST_PAGES_TO_INDEX);
   }
 
   static String functions(PersonalTable table) {
-    return table.rule.loose() ? KeyHolders.defineHasRows(linkOf(table)) : "";
+    return Quote.join(
+        table.viaLinks(), "", link -> link.listed() ? "" : KeyHolders.defineHasRows(link));
   }
 
-  /** The judge's first step. A row that is joined again is its new owner's alone. */
+  /** The judge's first step. A join that is set again gives the row its new owners alone. */
   static String rejoin(PersonalTable table) {
-    return table.rule.loose()
-        ? "  IF %s THEN %s := NULL; END IF;\n".formatted(joined(table, "NEW"), KEY.in("NEW"))
-        : "";
+    return Quote.join(
+        table.links,
+        "",
+        link ->
+            standIn(link)
+                .map(
+                    loose ->
+                        "  IF %s THEN %s := NULL; END IF;\n"
+                            .formatted(link.present("NEW"), keyIn(loose)))
+                .orElse(""));
   }
 
-  /** The judge's step for an update that has been let take the row's links away. */
-  static String cut(PersonalTable table) {
-    if (!table.rule.loose()) {
-      return "";
-    }
-    Claims claims = new Claims();
-    KeyForm form = linkOf(table).form();
-    // A subscriber keeps its publisher's key, by which later changes may name the row.
-    return """
-          IF TG_OP = 'UPDATE' AND %1$s AND NOT %2$s AND NOT cenotaph.sweeping() AND %3$s -> 'live' = 'true' THEN
-            %4$s := coalesce(%4$s, gen_random_uuid());
-            INSERT INTO cenotaph.former SELECT DISTINCT %5$s, c.subject, c.generation, %6$s, %7$s
-            FROM (%8$s) c WHERE c.standing AND %9$s ON CONFLICT DO NOTHING;
-            PERFORM cenotaph_private.note_move(to_jsonb(NEW));
-            RETURN NEW;
-          END IF;
-        """
-        .formatted(
-            Quote.any(
-                table.listedLinks().stream().filter(Link.Via.class::isInstance).toList(),
-                link -> link.present("OLD")),
-            joined(table, "NEW"),
-            TableFunctions.bestClaim(table, "OLD"),
-            KEY.in("NEW"),
-            form.hash("NEW"),
-            Quote.text(form.kind()),
-            form.texts("NEW"),
-            claims.all(table, "OLD"),
-            claims.isLive("c"));
+  /**
+   * The judge's step for an update that changes a link whose owners it has found live. They are
+   * filed even if a fence has come since. An app that clears one of a row's several links itself
+   * takes that owner off it. A subscriber keeps its publisher's key.
+   */
+  static String cut(Link link) {
+    return standIn(link)
+        .map(
+            loose ->
+                """
+                ELSIF " claim" IS NOT NULL AND NOT %1$s AND NOT cenotaph.sweeping()
+                    AND (pg_trigger_depth() > 1 OR NOT %2$s) THEN
+                  %3$s := coalesce(%3$s, gen_random_uuid());
+                  INSERT INTO cenotaph.former SELECT DISTINCT %4$s, c.subject, c.generation, %5$s, %6$s
+                  FROM (%7$s) c WHERE c.standing ON CONFLICT DO NOTHING;
+                """
+                    .formatted(
+                        link.present("NEW"),
+                        Quote.any(link.table().listedLinks(), each -> each.present("NEW")),
+                        keyIn(loose),
+                        loose.form().hash("NEW"),
+                        Quote.text(loose.form().kind()),
+                        loose.form().texts("NEW"),
+                        new Claims().of(link, "OLD")))
+        .orElse("");
   }
 
-  private static Link.Via linkOf(PersonalTable table) {
-    return (Link.Via) table.links.get(table.links.size() - 1);
+  /** The link that keeps this one's owners while it is null. */
+  private static Optional<Link.Via> standIn(Link link) {
+    PersonalTable table = link.table();
+    int index = link instanceof Link.Via via ? table.rule.loose().indexOf(on(via)) : -1;
+    return index < 0
+        ? Optional.empty()
+        : Optional.of((Link.Via) table.links.get(table.listedLinks().size() + index));
   }
 
-  private static String joined(PersonalTable table, String row) {
-    return Quote.any(table.listedLinks(), link -> link.present(row));
+  private static String keyIn(Link.Via loose) {
+    return loose.columns().get(0).in("NEW");
   }
 }

@@ -5,9 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * What attach decided for a table, as it is kept in {@code cenotaph.attached}.
@@ -17,8 +18,8 @@ import java.util.stream.Stream;
  * @param identity the columns that tell one row from another: its primary key, or one that was
  *     added
  * @param stamped each row has the position of the fence log at which it was written
- * @param nulledByKey a foreign key sets one of its join columns to null
- * @param loose it has the column of {@link LooseRows}
+ * @param nulled the joins whose columns a foreign key sets to null
+ * @param loose the joins that have a column of {@link LooseRows}
  * @param types how each column that decides whose a row is was compared and hashed. Format 2 has
  *     none.
  * @param kinds those under which the table's join keys have been recorded so far
@@ -29,8 +30,8 @@ record Rule(
     Map<String, String> generations,
     List<String> identity,
     boolean stamped,
-    boolean nulledByKey,
-    boolean loose,
+    List<Map<String, String>> nulled,
+    List<Map<String, String>> loose,
     Map<String, ValueType> types,
     List<String> kinds,
     Map<String, String> renamed) {
@@ -39,6 +40,8 @@ record Rule(
   static final Column ROW_ID = Column.added("cenotaph_row", "uuid");
 
   Rule {
+    nulled = requireNonNullElse(nulled, List.of());
+    loose = requireNonNullElse(loose, List.of());
     types = requireNonNullElse(types, Map.of());
     kinds = requireNonNullElse(kinds, List.of());
     renamed = requireNonNullElse(renamed, Map.of());
@@ -48,17 +51,16 @@ record Rule(
   static Rule draft(
       PostgresConfig.Listed listed, Map<String, String> generations, List<String> identity) {
     return new Rule(
-        listed, generations, identity, false, false, false, Map.of(), List.of(), Map.of());
+        listed, generations, identity, false, List.of(), List.of(), Map.of(), List.of(), Map.of());
   }
 
   Rule withListed(PostgresConfig.Listed other) {
-    return new Rule(
-        other, generations, identity, stamped, nulledByKey, loose, types, kinds, renamed);
+    return new Rule(other, generations, identity, stamped, nulled, loose, types, kinds, renamed);
   }
 
-  Rule withLooseRows(boolean canArise, boolean hasColumn) {
+  Rule withLooseRows(List<Map<String, String>> byKeys, List<Map<String, String>> withColumns) {
     return new Rule(
-        listed, generations, identity, stamped, canArise, hasColumn, types, kinds, renamed);
+        listed, generations, identity, stamped, byKeys, withColumns, types, kinds, renamed);
   }
 
   /** Whether the column's values are no longer compared and hashed as they were. */
@@ -73,10 +75,10 @@ record Rule(
 
   /** The names of the columns that attach may have added. */
   List<String> addedColumns() {
-    return Stream.concat(
-            generations.values().stream(),
-            Stream.of(STAMP.name(), ROW_ID.name(), LooseRows.KEY.name()))
-        .toList();
+    List<String> added = new ArrayList<>(generations.values());
+    Collections.addAll(added, STAMP.name(), ROW_ID.name());
+    LooseRows.columns(this).forEach(column -> added.add(column.name()));
+    return added;
   }
 
   String json() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,7 +103,7 @@ final class RuleChoice {
                   rule.generations(),
                   rule.identity(),
                   stamps(draft, table),
-                  rule.nulledByKey(),
+                  rule.nulled(),
                   rule.loose(),
                   types,
                   history.kinds(table),
@@ -111,17 +112,23 @@ final class RuleChoice {
     return new Schema(sql, chosen);
   }
 
-  /** Once a table has the column, its rows may depend on it. */
+  /** Once a table has such a column, its rows may depend on it. */
   private Schema withLooseRows(Schema draft) throws SQLException {
     List<Schema.Entry> entries = new ArrayList<>();
     for (PersonalTable table : draft.tables) {
       Schema.Entry was = earlier(table.oid, table.name);
-      boolean canArise = LooseRows.canArise(draft, table);
-      boolean hasColumn =
-          (was != null && was.rule().loose()) || (canArise && mayAddColumns(table.rule.listed()));
+      List<Map<String, String>> nulled = LooseRows.nulledJoins(draft, table);
+      Set<Map<String, String>> loose =
+          new LinkedHashSet<>(was == null ? List.of() : was.rule().loose());
+      if (!nulled.isEmpty() && mayAddColumns(table.rule.listed())) {
+        loose.addAll(nulled);
+      }
       entries.add(
           new Schema.Entry(
-              table.id, table.oid, table.name, table.rule.withLooseRows(canArise, hasColumn)));
+              table.id,
+              table.oid,
+              table.name,
+              table.rule.withLooseRows(nulled, List.copyOf(loose))));
     }
     return new Schema(sql, entries);
   }

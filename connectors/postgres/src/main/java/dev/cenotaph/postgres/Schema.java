@@ -34,7 +34,7 @@ final class Schema {
         return rule.listed().subject().contains(direct.column().name());
       }
       if (!link.listed()) {
-        return rule.loose();
+        return LooseRows.columns(rule).containsAll(link.columns());
       }
       PostgresConfig.Listed later = link.table().rule.listed();
       return rule.listed()
@@ -63,7 +63,7 @@ final class Schema {
           .forEach(name -> own.put(name, Column.added(name, "bigint")));
       own.put(Rule.STAMP.name(), Rule.STAMP);
       own.put(Rule.ROW_ID.name(), Rule.ROW_ID);
-      own.put(LooseRows.KEY.name(), LooseRows.KEY);
+      LooseRows.columns(entry.rule).forEach(key -> own.put(key.name(), key));
       PersonalTable table = new PersonalTable(entry, own);
       byOid.put(entry.oid, table);
       byListedName.put(entry.rule.listed().name(), table);
@@ -215,9 +215,7 @@ final class Schema {
       link(target, begun);
       table.links.add(join(table, target, via));
     }
-    if (table.rule.loose()) {
-      table.links.add(LooseRows.link(table));
-    }
+    LooseRows.columns(table.rule).forEach(key -> table.links.add(LooseRows.link(table, key)));
     tables.add(table);
   }
 

@@ -1,8 +1,11 @@
 package dev.cenotaph.postgres;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Finds live subjects whose ids a column takes for a target's, such as 42 for 0042. */
 final class Spellings {
@@ -37,5 +40,32 @@ final class Spellings {
       }
     }
     return found;
+  }
+
+  /** Throws if the column's new type spells a fenced subject's id as one with another fence. */
+  static void requireStillFenced(Sql sql, Link.Direct link) throws SQLException {
+    String type = link.type().name();
+    String readable =
+        switch (type) {
+          case "bigint" -> "[+-]?\\d{1,18}";
+          case "numeric" -> Targets.NUMBER.pattern();
+          case "uuid" -> Targets.UUID.pattern().replace("(?i)", "").replace("}}", "}\\}");
+          default -> "";
+        };
+    String query =
+        """
+        SELECT format('%%s as %%s', f.subject, now.spelling)
+        FROM cenotaph.fence f, LATERAL (SELECT CASE WHEN f.subject ~* ? THEN f.subject::%s::text END OFFSET 0) now (spelling),
+          LATERAL (SELECT coalesce(max(generation), 1) FROM cenotaph.fence WHERE subject = now.spelling) other (generation)
+        WHERE now.spelling <> f.subject AND other.generation <> f.generation
+          AND (other.generation %% 2 = 1 OR f.generation %% 2 = 1) LIMIT 1""";
+    List<String> respelled =
+        readable.isEmpty() ? List.of() : sql.texts(query.formatted(type), "^(" + readable + ")$");
+    checkArgument(
+        respelled.isEmpty(),
+        "The new type of %s in %s spells the subject %s, which its fence does not cover. Erase that spelling too, and reopen it if the subject has been reopened",
+        link.column().name(),
+        link.table().name,
+        String.join("", respelled));
   }
 }

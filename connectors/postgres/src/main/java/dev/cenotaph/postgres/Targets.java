@@ -25,11 +25,10 @@ record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, 
         w (n, subject, through, room, "from", as_bigint, as_numeric, as_uuid))
       """;
 
-  private static final Pattern NUMBER =
-      Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
+  static final Pattern NUMBER = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
 
   /** As PostgreSQL reads one: in either case, in braces or not, with hyphens or not. */
-  private static final Pattern UUID =
+  static final Pattern UUID =
       Pattern.compile("(?i)([0-9a-f]{4}-?){7}[0-9a-f]{4}|\\{([0-9a-f]{4}-?){7}[0-9a-f]{4}}");
 
   static Targets of(List<Target> list) {

@@ -49,7 +49,7 @@ final class WriteJudge {
             .formatted(
                 passMoved(),
                 LooseRows.rejoin(table) + Quote.join(table.links, "", this::keepDeadClaim),
-                stamp() + LooseRows.cut(table),
+                stamp(),
                 dropOwnerlessCopy(),
                 Quote.all(table.links, this::plainlyLive),
                 UPDATE,
@@ -139,7 +139,7 @@ final class WriteJudge {
             " claim" := %s;
             IF cenotaph_private.dead(" claim") THEN
               %s
-            END IF;
+            %sEND IF;
           END IF;
         """
         .formatted(
@@ -148,7 +148,8 @@ final class WriteJudge {
             unchanged(link),
             IS,
             TableFunctions.bestClaim(link, "OLD"),
-            steps);
+            steps,
+            LooseRows.cut(link));
   }
 
   /** That the update writes a value which would be refused once the row has been anonymized. */

@@ -7,7 +7,7 @@ DECLARE
   item record;
 BEGIN
   FOR item IN SELECT relation, attname FROM cenotaph.attached JOIN pg_attribute ON attrelid = relation
-      WHERE attname ~ '^cenotaph_(generation(_.*)?|since|row|loose)$' LOOP
+      WHERE attname ~ '^cenotaph_(generation(_.*)?|since|row|loose(_[0-9]+)?)$' LOOP
     EXECUTE format('ALTER TABLE %s DROP COLUMN %I', item.relation, item.attname);
   END LOOP;
   FOR item IN SELECT relation FROM cenotaph.bound_view JOIN pg_class ON oid = relation LOOP

@@ -10,17 +10,21 @@ DECLARE
       regexp_matches(statement[1], '"((?:[^"]|"")+)"|([\w$]+)', 'g') word);
   item record;
 BEGIN
-  IF names = '{}' THEN
+  -- A concurrent detach must take no such lock, so it is left to the agent.
+  IF names = '{}' OR 'concurrently' = ANY (names) THEN
     RETURN;
   END IF;
   FOR item IN WITH RECURSIVE part (id, relation) AS (
         SELECT id, relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation
-        WHERE relation <> root AND relname = ANY (names)
+        WHERE relation <> root AND relname = ANY (names) AND pg_has_role(session_user, relowner, 'MEMBER')
         UNION SELECT id, inhrelid::regclass FROM part JOIN pg_inherits ON inhparent = relation)
-      SELECT id, relation, to_regproc('cenotaph_rules.leave_all_' || id) AS note FROM part LOOP
+      SELECT id, relation, inhparent::regclass AS parent, to_regproc('cenotaph_rules.leave_all_' || id) AS note
+      FROM part JOIN pg_inherits ON inhrelid = relation LOOP
     BEGIN
       IF item.note IS NOT NULL THEN
-        EXECUTE format('SELECT %s($1)', item.note) USING item.relation;
+        -- The statement's own locks, which wait for whoever is writing rows under these keys.
+        EXECUTE format('LOCK ONLY %s, ONLY %s', item.parent, item.relation);
+        EXECUTE format('SELECT %s($1, true)', item.note) USING item.relation;
       END IF;
       UPDATE cenotaph.judged SET leaving = true WHERE relation = item.relation;
     EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN

@@ -51,7 +51,7 @@ SELECT DISTINCT a.relation::text, 'has gained a foreign key that sets its join c
   'rows with no owner; attach again', true
 FROM cenotaph.attached a JOIN member m ON m.root = a.relation JOIN pg_constraint k ON conrelid = m.oid
 JOIN member parent ON parent.oid = confrelid, jsonb_array_elements(a.rule #> '{listed,via}') via
-WHERE (confdeltype IN ('n', 'd') OR confupdtype IN ('n', 'd')) AND a.rule -> 'nulled_by_key' = 'false'
+WHERE (confdeltype IN ('n', 'd') OR confupdtype IN ('n', 'd')) AND NOT a.rule -> 'nulled' @> jsonb_build_array(via -> 'on')
   AND to_regclass(via ->> 'table') = parent.root AND via -> 'on' <@ (
     SELECT jsonb_object_agg(own.attname, other.attname) FROM unnest(conkey, confkey) pair (own_number, other_number)
     JOIN pg_attribute own ON own.attrelid = conrelid AND own.attnum = own_number

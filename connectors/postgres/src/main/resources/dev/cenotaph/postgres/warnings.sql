@@ -5,7 +5,8 @@ WITH member AS (
 searched (root, columns) AS (
   SELECT relation, ARRAY[jsonb_array_elements_text(rule #> '{listed,subject}')] FROM cenotaph.attached
   UNION
-  SELECT relation, '{cenotaph_loose}' FROM cenotaph.attached WHERE rule -> 'loose' = 'true'
+  SELECT relation, ARRAY[attname::text COLLATE "default"] FROM cenotaph.attached JOIN pg_attribute ON attrelid = relation
+  WHERE attname ~ '^cenotaph_loose'
   UNION
   SELECT side.* FROM cenotaph.attached, jsonb_array_elements(rule #> '{listed,via}') via,
   LATERAL (SELECT array_agg(key) AS own, array_agg(value) AS other FROM jsonb_each_text(via -> 'on')) pair,
@@ -14,7 +15,7 @@ SELECT oid::regclass::text, format('has no index on a column that leads to its o
   'read for each look-up; CREATE INDEX CONCURRENTLY ON %s (%I)', oid::regclass, columns[1])
 FROM member m JOIN searched USING (root) WHERE relkind = 'r' AND NOT EXISTS (
   SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-  WHERE indrelid = m.oid AND attname = ANY (columns) AND indisvalid AND (indpred IS NULL OR attname = 'cenotaph_loose'))
+  WHERE indrelid = m.oid AND attname = ANY (columns) AND indisvalid AND (indpred IS NULL OR attname ~ '^cenotaph_loose'))
 UNION ALL
 SELECT DISTINCT k.conrelid::regclass::text, format('has no index for the foreign key %I, so it is '
   'read in full for each row swept from %s', k.conname, k.confrelid::regclass)

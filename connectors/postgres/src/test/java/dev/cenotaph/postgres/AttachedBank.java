@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import dev.cenotaph.core.FolderDisk;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,6 +175,16 @@ abstract class AttachedBank {
       cursor = stretch.next();
     } while (!cursor.isEmpty());
     return rows;
+  }
+
+  /** Starts statements, and returns once they wait for a lock. */
+  final Future<?> waiting(Connection connection, String statements) {
+    FutureTask<?> task = new FutureTask<>(() -> TestServer.sql(connection, statements));
+    new Thread(task).start();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !server.sql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+    return task;
   }
 
   /** Inserts rows behind the fence's back. */

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,5 +136,18 @@ class LongWritersTest extends AttachedBank {
     assertThatIOException()
         .isThrownBy(() -> sweep(subject, 100))
         .withMessageContaining("Waiting for " + writer);
+  }
+
+  @Test
+  void aSecondWriteThatTheFenceOvertakesIsRefusedOnTheRecord() throws Exception {
+    Connection holder = connect("app");
+    sql(holder, "BEGIN; SELECT FROM notes WHERE customer = 'ann' FOR UPDATE");
+    sql(app, "BEGIN; INSERT INTO notes VALUES ('ann', 'first')");
+    Future<?> update = waiting(app, "UPDATE notes SET body = 'second' WHERE body = 'note on ann'");
+    fence("ann", 2);
+    sql(holder, "COMMIT");
+
+    assertThatThrownBy(update::get).hasMessageContaining("write refused");
+    assertThat(refusals()).containsExactly("ann ERASED 2 1");
   }
 }

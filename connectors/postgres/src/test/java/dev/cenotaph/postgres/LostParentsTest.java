@@ -2,9 +2,12 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.protocol.v1.StoreFault;
+import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +90,58 @@ class LostParentsTest extends AttachedBank {
   }
 
   @Test
+  void eachOfItsJoinsKeepsItsOwnOwner() throws Exception {
+    add(
+        """
+        CREATE TABLE trades (buyer text REFERENCES accounts ON DELETE SET NULL, seller text REFERENCES accounts ON DELETE SET NULL, id int);
+        INSERT INTO accounts VALUES ('cy'), ('di'), ('ed'); INSERT INTO trades VALUES ('cy', 'di', 1), ('cy', 'di', 2)""",
+        """
+        {"name": "public.trades", "via": [{"table": "public.accounts", "on": {"buyer": "customer"}},
+          {"table": "public.accounts", "on": {"seller": "customer"}}]}""");
+    sql(app, "DELETE FROM accounts WHERE customer IN ('cy', 'di')");
+    sql(app, "UPDATE trades SET buyer = 'ed' WHERE id = 2");
+
+    erase("di");
+    assertThat(sql(app, "SELECT id FROM trades")).containsExactlyInAnyOrder("1", "2");
+    erase("ed");
+    assertThat(server.sql("SELECT id FROM trades")).containsExactly("1");
+    erase("cy");
+    assertThat(server.sql("SELECT id FROM trades")).isEmpty();
+  }
+
+  @Test
+  void andIsAnonymizedForItThoughTheRowHasAnother() throws Exception {
+    add(
+        """
+        CREATE TABLE tickets (staff text, about text REFERENCES accounts ON DELETE SET NULL, name text);
+        INSERT INTO accounts VALUES ('cy'); INSERT INTO tickets VALUES ('bo', 'cy', 'Cy')""",
+        """
+        {"name": "public.tickets", "subject": "staff", "anonymize": ["name"],
+         "via": {"table": "public.accounts", "on": {"about": "customer"}}}""");
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
+
+    erase("cy");
+
+    assertThat(sql(app, "SELECT concat(staff, name) FROM tickets")).containsExactly("bo");
+  }
+
+  /** The update waits to file her as the row's owner, after it has found her live. */
+  @Test
+  void evenIfItsOwnersFenceArrivesMeanwhile() throws Exception {
+    add(REVIEWS.formatted(""), BY_AUTHOR.formatted(""));
+    Connection blocker = connect("postgres");
+    sql(blocker, "BEGIN; LOCK cenotaph.former IN SHARE MODE");
+    Future<?> update = waiting(app, "UPDATE reviews SET author = NULL WHERE id = 1");
+    fence("cy", 2);
+    sql(blocker, "COMMIT");
+    assertThat(catchThrowable(update::get)).hasMessageContaining("write refused");
+
+    sweep("cy", 100);
+
+    assertThat(server.sql(BODIES)).doesNotContain("by cy");
+  }
+
+  @Test
   void suchAKeyThatIsAddedLaterIsAFaultUntilAttach() throws Exception {
     add(
         REVIEWS.formatted("").replace(" REFERENCES accounts ON DELETE SET NULL", ""),
@@ -113,6 +168,53 @@ class LostParentsTest extends AttachedBank {
     assertThat(faults()).isEmpty();
     erase("ann");
     assertThat(server.sql("TABLE slips")).isEmpty();
+  }
+
+  @Test
+  void soDoThoseThatWereBeingWritten() throws Exception {
+    addSlips();
+    sql(app, "DELETE FROM slips");
+    sql(app, "BEGIN; INSERT INTO slips VALUES (55)");
+    Future<?> drop = waiting(connect("postgres"), "DROP TABLE payments_new");
+    sql(app, "COMMIT");
+    drop.get();
+
+    erase("ann");
+
+    assertThat(server.sql("TABLE slips")).isEmpty();
+  }
+
+  @Test
+  void andThoseWhoseForeignKeyGoesWithIt() throws Exception {
+    add(
+        """
+        CREATE TABLE carts (id int PRIMARY KEY, who text) PARTITION BY LIST (id);
+        CREATE TABLE carts_1 PARTITION OF carts DEFAULT; CREATE TABLE items (cart int REFERENCES carts);
+        INSERT INTO carts VALUES (1, 'cy'); INSERT INTO items VALUES (1)""",
+        """
+        {"name": "public.carts", "subject": "who"},
+        {"name": "public.items", "via": {"table": "public.carts", "on": {"cart": "id"}}}""");
+    server.sql("DROP TABLE carts_1 CASCADE");
+
+    erase("cy");
+
+    assertThat(server.sql("TABLE items")).isEmpty();
+  }
+
+  @Test
+  void aParentThatHasAKeyInTwoSpellingsCanBeTruncated() throws Exception {
+    add(
+        """
+        CREATE TABLE lots (id numeric, who text); CREATE TABLE bids (lot numeric);
+        INSERT INTO lots VALUES (1, 'cy'), (1.0, 'cy'); INSERT INTO bids VALUES (1)""",
+        """
+        {"name": "public.lots", "subject": "who"},
+        {"name": "public.bids", "via": {"table": "public.lots", "on": {"lot": "id"}}}""");
+    sql(app, "TRUNCATE lots");
+
+    erase("cy");
+
+    assertThat(server.sql("TABLE bids")).isEmpty();
   }
 
   @Test

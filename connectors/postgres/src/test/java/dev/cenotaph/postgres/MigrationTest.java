@@ -39,6 +39,23 @@ class MigrationTest extends AttachedBank {
     assertFenced("");
   }
 
+  @ParameterizedTest
+  @CsvSource({"uuid, " + UUID + "A, " + UUID + "a", "bigint, 0042, 42", "numeric, +1.5, 1.5"})
+  void aTypeThatRespellsAnErasedSubjectWaitsForThatSpellingsErasure(
+      String type, String id, String respelled) throws Exception {
+    add("CREATE TABLE pots (who text)", "{\"name\": \"public.pots\", \"subject\": \"who\"}");
+    erase(id);
+    String migration = "ALTER TABLE pots ALTER who TYPE %1$s USING who::%1$s".formatted(type);
+
+    assertThatException()
+        .isThrownBy(() -> new Attachment(config).attachAfter(migration))
+        .withMessageContaining(id + " as " + respelled);
+
+    erase(respelled);
+    new Attachment(config).attachAfter(migration);
+    assertFails("CE001", app, "INSERT INTO pots VALUES ('" + id + "')");
+  }
+
   private void addPots(String type, String prefix) throws Exception {
     add(
         """

@@ -3,16 +3,14 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.agent.SharedStore;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Retained;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,11 +88,7 @@ class UpgradeTest extends AttachedBank {
     sql(client, "BEGIN; LOCK calls IN ROW EXCLUSIVE MODE");
     Connection upgrade = connect("postgres");
     String script = new Attachment(config).plan().replace("'2s'", "'1min'");
-    FutureTask<List<String>> attach = new FutureTask<>(() -> sql(upgrade, script));
-    new Thread(attach).start();
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> !server.sql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+    Future<?> attach = waiting(upgrade, script);
 
     List<String> held =
         server.sql(
