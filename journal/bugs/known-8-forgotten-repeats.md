@@ -22,7 +22,7 @@ Some limit must stay. A key is any text, so a forgotten one cannot be told from 
 **A first sending** from a sender that may have been forgotten is not stored. The answer names a start time that the shard will believe. A client that still waits on that stream
 knows that it sent the write only once. It waits for the stream's other answers, raises its start, and sends the rest again. Nobody hears the answer to a late original.
 
-Only a sender that says it can restart is doubted, since the 0.2.0 client would never write to that shard again. The changelog says to upgrade apps.
+Only a sender that says it can restart is doubted, since the 0.2.0 client would never write to that shard again. The changelog says to upgrade apps. For other senders the bug is open, and `StoredWritesTest.norIsOneFromASenderThatCannotRestart` is expected to fail.
 
 ## Test
 

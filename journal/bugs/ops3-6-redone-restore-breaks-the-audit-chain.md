@@ -26,7 +26,8 @@ from that source. The recovered disks are merged as a fork.
 
 ## Cost
 
-By reading, if the first restore's authority has erased someone, its state is kept, and the earlier checkpoints still do not match.
+By reading, if the first restore's authority has erased someone, its state is kept, and the earlier checkpoints still do not match. So it is if it has changed the stores:
+`SurvivingOrdersTest.evenIfTheFirstRestoreHasSinceChangedTheStores` is expected to fail.
 
 ## What failed
 

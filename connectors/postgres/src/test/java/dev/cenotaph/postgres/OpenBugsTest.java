@@ -23,6 +23,7 @@ class OpenBugsTest extends AttachedBank {
     List<String> seen = sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
 
     expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+    assertThat(seen).containsExactly("ann>bo");
   }
 
   @Test
@@ -41,6 +42,7 @@ class OpenBugsTest extends AttachedBank {
     List<String> events = refusals();
 
     expectedToFail("known-16", () -> assertThat(events).containsExactly("bo UNVERIFIED 1 1"));
+    assertThat(events).isEmpty();
   }
 
   @Test
@@ -50,6 +52,7 @@ class OpenBugsTest extends AttachedBank {
     IOException delay = catchIOException(() -> sweep("ann", 100));
 
     expectedToFail("known-20", () -> assertThat(delay).isNull());
+    assertThat(delay).hasMessageContaining("Waiting");
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SagaTest extends Scenario {
   @Test
@@ -78,9 +80,10 @@ class SagaTest extends Scenario {
   }
 
   /** Each call that fails is a round trip to the store, which a new erasure should not wait for. */
-  @Test
-  void aNewErasureDoesNotShareItsPassWithFailingOnes() {
-    for (int i = 1; i <= 1000; i++) {
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 8000})
+  void aNewErasureDoesNotShareItsPassWithFailingOnes(int failing) {
+    for (int i = 1; i <= failing; i++) {
       sweeperFailsOn.add("s" + i);
       authority.fence("s" + i);
     }
@@ -89,7 +92,7 @@ class SagaTest extends Scenario {
     assertThat(authority.confirmed.contains(healthy)).isTrue();
 
     // The first 32 fences come ahead of the rest, and cost 66 calls before the node knows of it.
-    assertThat(failedSweepsAtFirstCount).isLessThan(100);
+    assertThat(failedSweepsAtFirstCount).isLessThan(90);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.cenotaph.system;
 
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,6 +154,14 @@ class ModuleBoundariesTest {
         .resideInAnyPackage("dev.cenotaph.store.log", "dev.cenotaph.store.replication")
         .should()
         .callMethodWhere(target(nameMatching("\\w+Async")))
+        .check(PRODUCT);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.cenotaph.store.copies")
+        .should()
+        .callMethodWhere(target(fullNameMatching(".*\\.\\w+Async\\((?!.*\\.Executor\\)).*")))
+        .orShould()
+        .callMethodWhere(target(nameMatching("commonPool|defaultExecutor|delayedExecutor")))
         .check(PRODUCT);
   }
 

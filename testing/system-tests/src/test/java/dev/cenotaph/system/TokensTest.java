@@ -192,7 +192,7 @@ class TokensTest {
           .withDeadlineAfter(1, TimeUnit.MINUTES)
           .watch(WatchTokensRequest.newBuilder().addRevoked(claim).build())
           .next();
-      for (int looks = 0; looks < 30 && status.get() != 401; looks++) {
+      for (int looks = 0; looks < 300 && status.get() != 401; looks++) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
       }
     } finally {

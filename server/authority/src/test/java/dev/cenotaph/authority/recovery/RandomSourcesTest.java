@@ -71,7 +71,7 @@ class RandomSourcesTest {
     live(random);
     List<String> names = new ArrayList<>(sources.keySet());
     Collections.shuffle(names, random);
-    try (Survivors found = new Survivors(dir)) {
+    try (Survivors found = new Survivors(dir).ofMembers(3)) {
       found.store("ledger-0", store);
       Result earlier = null;
       if (random.nextInt(3) == 0) {
@@ -137,8 +137,21 @@ class RandomSourcesTest {
     return history;
   }
 
-  /** Overrules the fork, whose fences may disagree with the others. */
+  /** A lone disk's true erasures may be in doubt, and the operator then confirms them. */
   private Result recover(Survivors found, List<String> names, @Nullable Result earlier)
+      throws IOException {
+    try {
+      return attempt(found.ruling(false), names, earlier);
+    } catch (RecoveryRefusedException refusal) {
+      if (!refusal.getMessage().matches("(?s).*newest has olga's .* Raft may have discarded.*")) {
+        throw refusal;
+      }
+      return attempt(found.ruling(true), names, earlier);
+    }
+  }
+
+  /** Overrules the fork, whose fences may disagree with the others. */
+  private Result attempt(Survivors found, List<String> names, @Nullable Result earlier)
       throws IOException {
     if (earlier != null) {
       found.disk("recovered", earlier);

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Directives;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,6 +98,34 @@ class SurvivingOrdersTest {
         .map(StoreStatus::registered)
         .isEqualTo(now.view().stores().stream().map(StoreStatus::registered).toList());
     assertThat(second.controls().holds().activeOn("bo")).hasSize(1);
+  }
+
+  @Test
+  void evenIfTheFirstRestoreHasSinceChangedTheStores() throws IOException {
+    Change.Builder add =
+        Change.newBuilder().setRegister(Register.newBuilder().setStore("cache").setShards(1));
+    Result first = found.backup(now.copy().apply(add)).recover();
+    first.state().apply(Change.newBuilder().setBy("olga").setRetire("notes"));
+    now.apply(add).erase("ann");
+    var signed = now.view().stores().stream().map(StoreStatus::registered).toList();
+
+    View second = found.disk("a", first).backup(now).recover().state().view();
+
+    assertThat(second.storesInService()).containsExactlyInAnyOrder("ledger", "cache");
+    var shown = second.stores().stream().map(StoreStatus::registered).toList();
+    KnownBug.expectedToFail("ops3-6", () -> assertThat(shown).isEqualTo(signed));
+  }
+
+  @Test
+  void aPauseThatOnlyTheStoresKnowOfIsKept() throws IOException {
+    Timeline backup = now.copy();
+    order(now, ledger().setPaused(true)).erase("ann");
+
+    Result result = found.store("ledger-0", now).backup(backup).recover();
+
+    assertThat(result.state().view().subject("ann").getErased()).isTrue();
+    boolean paused = directives(result).getPaused();
+    KnownBug.expectedToFail("recovery-limits", () -> assertThat(paused).isTrue());
   }
 
   private static SweepControl.Builder ledger() {

@@ -9,6 +9,7 @@ import static dev.cenotaph.engines.repeats.Verdict.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
 import java.time.Duration;
@@ -85,6 +86,18 @@ class StoredWritesTest {
     assertThat(table.judge(restarting(1, 1, false))).isEqualTo(FORGOTTEN);
     assertThat(table.judge(restarting(1, 3, false))).isEqualTo(DOUBTED);
     assertThat(table.judge(restarting(restart, 3, false))).isEqualTo(NEW);
+  }
+
+  @Test
+  void norIsOneFromASenderThatCannotRestart() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    table.add(again(1, 1));
+    for (int sender = 2; sender <= 4; sender++) {
+      table.add(first(sender, 1));
+    }
+    Verdict verdict = table.judge(first(1, 1));
+
+    KnownBug.expectedToFail("known-8", () -> assertThat(verdict).isNotEqualTo(NEW));
   }
 
   @Test

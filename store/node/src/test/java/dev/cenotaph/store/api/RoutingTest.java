@@ -84,6 +84,20 @@ class RoutingTest {
   }
 
   @Test
+  void aSenderIsToldThatTheCopyIsNotThePrimaryAndWhichIs() throws Exception {
+    start(QUEUE);
+    node.copy(3).leads = false;
+    for (int shard : List.of(1, 3)) {
+      var stream = rpc.write();
+      stream.write(named(shard).build());
+
+      TurnedAway why = stream.read().getRejections(0).getTurnedAway();
+      assertThat(why.getCause()).isEqualTo(Cause.NOT_PRIMARY);
+      assertThat(why.getPrimary().getRpc()).isEqualTo("other:2");
+    }
+  }
+
+  @Test
   void aStreamThatMixesShardsIsChargedToEach() throws Exception {
     start(QUEUE);
     node.copy(2).holding = true;
