@@ -21,7 +21,8 @@ Otherwise it and its hold stay, and a note says what to do if the erasure came l
 
 ## Test
 
-`RebuildTest.norDoTheyIfTheirHistoryEndedTheHoldAndNeverHadTheRequest`.
+`RebuildTest.norDoTheyIfTheirHistoryEndedTheHoldAndNeverHadTheRequest`. `norIfTheRequestWasRepeatedInIgnoranceOfThem` is expected to
+fail, for the case below, at which nothing was tried.
 
 ## Cost
 

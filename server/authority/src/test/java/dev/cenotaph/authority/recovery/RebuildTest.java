@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
@@ -248,6 +249,18 @@ class RebuildTest {
     assertThat(holds(result).activeOn("ann")).hasSize(1);
     assertThat(holds(result).numbers().waiting().size()).isOne();
     assertThat(result.notes()).anyMatch(note -> note.contains("erased and reopened"));
+  }
+
+  @Test
+  void norIfTheRequestWasRepeatedInIgnoranceOfThem() throws IOException {
+    now.hold("ann").erase("ann");
+    Timeline lost = now.copy().lift("ann").reopen("ann");
+    now.eraseAgain("ann");
+
+    Result result = found.disk("a", now).backup(lost).store("ledger-0", lost).recover();
+
+    long waiting = holds(result).numbers().waiting().size();
+    KnownBug.expectedToFail("ops3-7", () -> assertThat(waiting).isOne());
   }
 
   @Test
