@@ -49,4 +49,5 @@ takes 25 ms. A node with an older library cannot be a relay.
 ## Still open
 
 A copy that is hostile from its first contact is never enrolled, and is believed: to an authority on wiped disks, every honest node looks just like it.
-`WitnessesTest.norDoesOneFromANodeThatHasNeverBeenInTouch` is expected to fail. For the same reason, a recovery that found no key believes any revocation.
+`WitnessesTest.norDoesOneFromANodeThatHasNeverBeenInTouch` is expected to fail. For the same reason, a recovery that found no key believes any revocation,
+as the marked `SurvivingTokensTest.aRecoveryThatFoundNoKeyBelievesNoRevocationThatOneStoreMadeUp` shows.

@@ -41,7 +41,7 @@ The first version took the time from the rotation's audit event, so old logs rep
 ## Still open
 
 A recovery may have lost records, and 0.2.0 kept none. A true certificate and a forgery then look alike, so such a key is still judged by date, as is one whose list does not fit.
-`ReplacedKeysTest.aKeyThatARecoveryReplacedVouchesForNoBackdatedCertificate` is expected to fail. Checkpoints are signed every 5 s, and are not listed.
+`ReplacedKeysTest.aKeyThatARecoveryReplacedVouchesForNoBackdatedCertificate` and the two tests after it are expected to fail. Checkpoints are signed every 5 s, and are not listed.
 
 A true certificate is still rejected, with the advice to fetch it again, if its record is lost: by date if the clocks were also far apart, and by the list if the disks were put back
 so briefly that no store noticed.

@@ -37,8 +37,7 @@ The developer of the new recovery, by reading, and two independent testers.
 A recovery may need a second run with the operator's ruling, and one more working copy. Each install of fences in PostgreSQL takes two
 more statements. Neither was timed.
 
-A pause that only the running stores know of is still lost (`SurvivingOrdersTest.aPauseThatOnlyTheStoresKnowOfIsKept` is expected to fail). By reading, a database whose fences were reordered, and from whose fence
-table someone then deletes the newest rows, can still clash on a position.
+A pause that only the running stores know of is still lost (`SurvivingOrdersTest.aPauseThatOnlyTheStoresKnowOfIsKept` is expected to fail). [Reordered fences](reordered-fences.md) can still clash on a position.
 
 ## What failed
 

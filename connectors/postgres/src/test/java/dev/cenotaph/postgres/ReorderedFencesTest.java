@@ -2,12 +2,15 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,22 @@ class ReorderedFencesTest extends AttachedBank {
     assertThat(sql(app, "SELECT DISTINCT customer FROM notes")).containsExactly("bo");
     assertThat(sweep("ann", 10_000)).isPositive();
     assertThat(left("ann")).isZero();
+  }
+
+  @Test
+  void theNewestAreInstalledAgainAfterSomeoneDeletedThem() throws Exception {
+    fence("zoe", 2);
+    fence("zoe", 3);
+    fence("di", 2);
+    install(0, 6);
+    server.sql("DELETE FROM cenotaph_private.fence WHERE position > 4");
+    claim();
+    assertThat(store.engine().installed().getPosition()).isZero();
+
+    Throwable failure = catchThrowable(() -> install(0, 6));
+
+    KnownBug.expectedToFail("reordered-fences", () -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("fence_pkey");
   }
 
   private void install(int after, int through) throws IOException {

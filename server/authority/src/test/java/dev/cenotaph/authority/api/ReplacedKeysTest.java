@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.authority.audit.FreshKey;
+import dev.cenotaph.authority.audit.SignedRecords;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.core.KnownBug;
@@ -17,6 +18,7 @@ import dev.cenotaph.proof.Signer;
 import dev.cenotaph.protocol.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,36 @@ class ReplacedKeysTest extends ApiTest {
   @Test
   void aKeyThatARecoveryReplacedVouchesForNoBackdatedCertificate() {
     api.audit.submit(FreshKey.after(1, "recovery").note()).join();
+
+    Throwable objection = catchThrowable(() -> verify(forged(certificate)));
+
+    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
+  }
+
+  @Test
+  void norDoesOneFromAReleaseThatKeptNoRecordOfWhatItSigned() throws Exception {
+    Note.Builder old = FreshKey.after(1, "olga").rotation().toBuilder();
+    SigningKey key = old.getKeyBuilder().getKeyBuilder().setRecorded(false).build();
+    api.audit.submit(old.build()).join();
+    stolen = new Signer(key.getPublicKey().toByteArray(), key.getPrivateKey().toByteArray());
+    api.audit.submit(FreshKey.after(2, "olga").rotation()).join();
+
+    Throwable objection = catchThrowable(() -> verify(forged(certificate)));
+
+    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
+  }
+
+  @Test
+  void norDoesOneThatSignedMoreThanAKeyFileLists() {
+    int batch = 10_000;
+    for (int from = 0; from < SignedRecords.MOST_LISTED; from += batch) {
+      Note.Builder note = Note.newBuilder();
+      note.getSignedBuilder()
+          .setKeyId(certificate.get("key_id").asText())
+          .addAllDigests(IntStream.range(from, from + batch).mapToObj("%032x"::formatted).toList());
+      api.audit.submit(note.build()).join();
+    }
+    api.audit.submit(FreshKey.after(1, "olga").rotation()).join();
 
     Throwable objection = catchThrowable(() -> verify(forged(certificate)));
 

@@ -2,11 +2,13 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
@@ -130,6 +132,21 @@ class SurvivingTokensTest {
 
     assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
     assertThatThrownBy(() -> tokens.operator("leaver's")).hasMessageContaining("operator's token");
+  }
+
+  @Test
+  void aRecoveryThatFoundNoKeyBelievesNoRevocationThatOneStoreMadeUp() throws IOException {
+    create("dpo");
+    Token madeUp = operator("dpo").toBuilder().setRevokedIn(9).build();
+    StoreCopy silent =
+        new StoreCopy("notes-0", new Uncalled(), FenceCopyReply.getDefaultInstance());
+
+    SurvivingTokens tokens =
+        new SurvivingTokens(
+            config, found.backup(history).images, List.of(storeWith(madeUp).get(0), silent));
+    Throwable refusal = catchThrowable(() -> tokens.operator("dpo's"));
+
+    KnownBug.expectedToFail("known-25", () -> assertThat(refusal).isNull());
   }
 
   private void create(String name) {
