@@ -10,6 +10,7 @@ import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Condition;
@@ -48,7 +49,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 
@@ -75,7 +75,7 @@ final class TestNode implements AutoCloseable {
   private final Path dir;
   private final String store;
   private final StoreKind kind;
-  private final AtomicInteger primaryPort;
+  private final int primaryPort;
   private ThreeCopies copies;
   private int number;
   private StoreNode host;
@@ -87,19 +87,19 @@ final class TestNode implements AutoCloseable {
 
   /** A primary named "main". */
   TestNode(Path dir, StoreKind kind) {
-    this(dir, "main", kind, ConcurrentHashMap.newKeySet(), new AtomicInteger());
+    this(dir, "main", kind, ConcurrentHashMap.newKeySet(), TestPorts.reserve());
   }
 
   /** One of three copies. */
   TestNode(Path dir, StoreKind kind, ThreeCopies copies, int number) {
-    this(dir, "main", kind, copies.erased, new AtomicInteger());
+    this(dir, "main", kind, copies.erased, copies.ports.get(number));
     this.copies = copies;
     this.number = number;
     replicas = List.of();
     record.shard = copies.authority;
   }
 
-  private TestNode(Path dir, String store, StoreKind kind, Set<String> erased, AtomicInteger port) {
+  private TestNode(Path dir, String store, StoreKind kind, Set<String> erased, int port) {
     this.dir = dir;
     this.store = store;
     this.kind = kind;
@@ -107,7 +107,7 @@ final class TestNode implements AutoCloseable {
     primaryPort = port;
   }
 
-  /** The replica of this primary, which must have started once so that its port is known. */
+  /** The replica of this primary. */
   TestNode replica() {
     return replica("copy");
   }
@@ -158,7 +158,7 @@ final class TestNode implements AutoCloseable {
       for (int i = 0; i < spec.nodeCount(); i++) {
         String name = spec.nodeName(i);
         String data = dir.resolve(name).resolve("data").toString();
-        String rpc = "127.0.0.1:" + (copies == null ? primaryPort.get() : copies.ports.get(i));
+        String rpc = "127.0.0.1:" + (copies == null ? primaryPort : copies.ports.get(i));
         nodes.add(new NodeSpec(name, spec.name(), i, "", rpc, List.of(), data, ""));
         grants.add(Grant.of(name, Role.NODE, name));
       }
@@ -267,7 +267,6 @@ final class TestNode implements AutoCloseable {
     node = host.copy(0);
     if (!host.services().isEmpty()) {
       server = Servers.start(config(), new Grants(config().grants()), host.services());
-      primaryPort.set(server.getPort());
     }
   }
 

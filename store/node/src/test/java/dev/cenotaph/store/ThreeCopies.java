@@ -2,11 +2,10 @@ package dev.cenotaph.store;
 
 import static dev.cenotaph.store.TestNode.until;
 
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.Tuning;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,18 +24,10 @@ final class ThreeCopies implements AutoCloseable {
 
   ThreeCopies(Path dir, StoreKind kind, Tuning tuning) throws IOException {
     this.tuning = tuning;
-    try (ServerSocket a = anyPort();
-        ServerSocket b = anyPort();
-        ServerSocket c = anyPort()) {
-      List.of(a, b, c).forEach(socket -> ports.add(socket.getLocalPort()));
-    }
+    NAMES.forEach(name -> ports.add(TestPorts.reserve()));
     NAMES.forEach(name -> nodes.add(new TestNode(dir, kind, this, nodes.size())));
     start(nodes.toArray(TestNode[]::new));
     awaitInSync(3);
-  }
-
-  private static ServerSocket anyPort() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   }
 
   void start(TestNode... stopped) throws IOException {
