@@ -161,8 +161,14 @@ function steps.remove()
   return removed
 end
 
+-- A 'forget' that failed half way has deleted an event without counting it.
 local function shipped()
-  return tonumber(redis.call('HGET', REFUSALS, 'shipped') or 0)
+  local counted, last = unpack(redis.call('HMGET', REFUSALS, 'shipped', 'last'))
+  local through = tonumber(counted or 0)
+  while through < tonumber(last or 0) and not redis.call('HGET', REFUSALS, digits(through + 1)) do
+    through = through + 1
+  end
+  return through
 end
 
 function steps.refusals()

@@ -64,5 +64,5 @@ redis.call('HSET', REFUSALS, 'boot', boot_id, 'run', run, 'last', sequence, sequ
   table.concat({boot_id, sequence, reason, expected, observed, digits(now), subject}, ' '))
 -- While the agent is down, its queue stands still, and the app need not wait for it.
 local oldest = redis.call('HGET', REFUSALS, digits((shipped or 0) + 1))
-local stalled = now - string.match(oldest, '(%d+) %S+$') > AGENT_PATIENCE_MS
+local stalled = oldest and now - string.match(oldest, '(%d+) %S+$') > AGENT_PATIENCE_MS
 return {reason, expected, boot_id, sequence, node or '', stalled and 'STALLED' or ''}

@@ -206,6 +206,19 @@ class FenceTest extends CacheFixture {
   }
 
   @Test
+  void refusalsAreShippedAgainAfterTheAgentFailedHalfWayThroughForgettingOne() throws Exception {
+    fence("ann", 2);
+    FutureTask<Outcome> first = putLater(1);
+    RefusalBatch batch = nextRefusals();
+    server.raw(redis -> redis.aclSetUser("default", "-hset"));
+    assertThatIOException().isThrownBy(() -> store.forget(batch));
+    server.raw(redis -> redis.aclSetUser("default", "+@all"));
+    first.get();
+
+    assertRefused(1, Reason.ERASED, 2);
+  }
+
+  @Test
   void sweepFindsAKeyWhosePercentSignWasNotEncoded() throws Exception {
     server.raw(redis -> redis.set("user:50%:k", "text"));
 
