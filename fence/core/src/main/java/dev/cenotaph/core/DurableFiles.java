@@ -34,9 +34,13 @@ public final class DurableFiles {
 
   /** Replaces a file's contents; a crash leaves the old ones or the new. */
   public static void replace(Path file, byte[] contents) throws IOException {
+    replace(file, out -> out.write(contents));
+  }
+
+  public static void replace(Path file, Contents contents) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     try (OutputStream out = PrivateFiles.newOutputStream(draft)) {
-      out.write(contents);
+      contents.writeTo(out);
     }
     sync(draft);
     rename(draft, file);

@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.io.CountingOutputStream;
+import com.google.common.primitives.Ints;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,6 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +75,22 @@ public final class RecordFile implements AutoCloseable {
     byte[] header = header(format, version);
     byte[] framed = framed(record);
     return ByteBuffer.allocate(header.length + framed.length).put(header).put(framed).array();
+  }
+
+  /** The same file for a record that is never held whole. It is produced three times instead. */
+  public static Contents ofOne(String format, int version, Contents record) {
+    return out -> {
+      CountingOutputStream counted = new CountingOutputStream(OutputStream.nullOutputStream());
+      record.writeTo(counted);
+      byte[] length = Ints.toByteArray(Math.toIntExact(counted.getCount()));
+      CRC32C checksum = new CRC32C();
+      checksum.update(length);
+      record.writeTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+      out.write(header(format, version));
+      out.write(length);
+      out.write(Ints.toByteArray((int) checksum.getValue()));
+      record.writeTo(out);
+    };
   }
 
   /** The record of a file made by {@link #ofOne}, or null if any of its bytes is damaged. */

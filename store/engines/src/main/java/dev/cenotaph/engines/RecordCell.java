@@ -1,5 +1,6 @@
 package dev.cenotaph.engines;
 
+import dev.cenotaph.core.Contents;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
@@ -27,6 +28,10 @@ record RecordCell(Path folder, String name, int version) {
 
   /** A crash leaves the old record or the new. */
   void write(byte[] record) throws IOException {
+    write(out -> out.write(record));
+  }
+
+  void write(Contents record) throws IOException {
     DurableFiles.createFolder(folder);
     DurableFiles.replace(folder.resolve(name), RecordFile.ofOne(name, version, record));
   }

@@ -2,7 +2,6 @@ package dev.cenotaph.engines;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Tombstones;
@@ -80,11 +79,11 @@ final class StampFile {
 
   private @Nullable StoredWrites read() throws IOException {
     byte[] bytes = cell(folder).read();
-    return bytes == null ? null : new StoredWrites(BOUNDS, SavedWrites.parseFrom(bytes));
+    return bytes == null ? null : StoredWrites.parse(BOUNDS, bytes);
   }
 
   private static void write(StoredWrites writes, Path into) throws IOException {
-    cell(into).write(writes.toMessage().toByteArray());
+    cell(into).write(writes.encoded());
   }
 
   private static RecordCell cell(Path folder) {

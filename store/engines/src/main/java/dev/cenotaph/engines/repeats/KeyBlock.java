@@ -41,6 +41,12 @@ final class KeyBlock {
     size = original.size;
   }
 
+  /** Notes when the block took its last key, and frees the room that it had for more. */
+  void close(long atNanos) {
+    closedAtNanos = atNanos;
+    subjects = Arrays.copyOf(subjects, subjectStart(size));
+  }
+
   int size() {
     return size;
   }

@@ -2,8 +2,8 @@ package dev.cenotaph.engines.repeats;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.FluentIterable;
 import dev.cenotaph.engines.format.SavedKey;
-import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.participant.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.List;
  * or loaded a key, which is never before the key was first sent.
  */
 final class RecentKeys {
-  private static final int FULL_BLOCKS = 8;
+  static final int FULL_BLOCKS = 8;
 
   private final KeyBounds bounds;
   private final int blockKeys;
@@ -74,7 +74,7 @@ final class RecentKeys {
 
   private void startBlock() {
     if (!oldestFirst.isEmpty()) {
-      newest().closedAtNanos = bounds.clock().read();
+      newest().close(bounds.clock().read());
     }
     oldestFirst.add(new KeyBlock());
     dropSurplus();
@@ -93,13 +93,15 @@ final class RecentKeys {
     for (int i = 0; i < oldestFirst.size(); i++) {
       KeyBlock block = oldestFirst.get(i);
       KeyBlock kept = new KeyBlock();
-      kept.closedAtNanos = block.closedAtNanos;
       block
           .keys()
           .filter(key -> !tombstones.cover(key.subject(), key.generation()))
           .forEach(kept::add);
-      any |= kept.size() < block.size();
-      oldestFirst.set(i, kept);
+      if (kept.size() < block.size()) {
+        kept.close(block.closedAtNanos);
+        oldestFirst.set(i, kept);
+        any = true;
+      }
     }
     return any;
   }
@@ -112,25 +114,23 @@ final class RecentKeys {
   }
 
   /** Old keys that were loaded would pass for young, and take the room of new ones. */
-  void save(SavedWrites.Builder saved) {
+  Iterable<SavedKey> toSave() {
     dropSurplus();
-    oldestFirst.stream()
-        .flatMap(KeyBlock::keys)
-        .forEach(
-            key ->
-                saved.addKeys(
-                    SavedKey.newBuilder()
-                        .setSubject(key.subject())
-                        .setGeneration(key.generation())
-                        .setHigh(key.high())
-                        .setLow(key.low())));
+    return FluentIterable.from(oldestFirst)
+        .transformAndConcat(block -> block.keys().map(RecentKeys::saved).toList());
   }
 
-  void load(SavedWrites saved) {
-    for (SavedKey key : saved.getKeysList()) {
-      append(
-          new IdempotencyKey(key.getSubject(), key.getGeneration(), key.getHigh(), key.getLow()));
-    }
+  private static SavedKey saved(IdempotencyKey key) {
+    return SavedKey.newBuilder()
+        .setSubject(key.subject())
+        .setGeneration(key.generation())
+        .setHigh(key.high())
+        .setLow(key.low())
+        .build();
+  }
+
+  void load(SavedKey key) {
+    append(new IdempotencyKey(key.getSubject(), key.getGeneration(), key.getHigh(), key.getLow()));
   }
 
   private KeyBlock newest() {

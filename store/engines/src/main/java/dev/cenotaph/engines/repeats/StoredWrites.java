@@ -1,8 +1,15 @@
 package dev.cenotaph.engines.repeats;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.WireFormat;
+import dev.cenotaph.core.Contents;
+import dev.cenotaph.engines.format.SavedKey;
 import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.Sender;
+import java.io.IOException;
 
 /**
  * The stamps of a shard's recent writes. Adding one again does no harm, so a saved table may be
@@ -20,6 +27,8 @@ public final class StoredWrites {
     public static final Bounds DEFAULT = new Bounds(8 << 20, 1 << 23, KeyBounds.DEFAULT);
   }
 
+  private static final int WRITE_BYTES = 1 << 16;
+
   private final Bounds bounds;
   private final Senders senders;
   private final RecentKeys keys;
@@ -33,7 +42,25 @@ public final class StoredWrites {
   public StoredWrites(Bounds bounds, SavedWrites saved) {
     this(bounds);
     senders.load(saved);
-    keys.load(saved);
+    saved.getKeysList().forEach(keys::load);
+  }
+
+  /** Reads what {@link #encoded} wrote, a key at a time. The keys come after the other fields. */
+  public static StoredWrites parse(Bounds bounds, byte[] encoded) throws IOException {
+    CodedInputStream in = CodedInputStream.newInstance(encoded);
+    int keysStart = 0;
+    int tag = in.readTag();
+    while (tag != 0 && WireFormat.getTagFieldNumber(tag) != SavedWrites.KEYS_FIELD_NUMBER) {
+      in.skipField(tag);
+      keysStart = in.getTotalBytesRead();
+      tag = in.readTag();
+    }
+    StoredWrites table =
+        new StoredWrites(bounds, SavedWrites.parser().parseFrom(encoded, 0, keysStart));
+    for (; tag != 0; tag = in.readTag()) {
+      table.keys.load(in.readMessage(SavedKey.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+    }
+    return table;
   }
 
   public Verdict judge(Stamp stamp) {
@@ -75,9 +102,31 @@ public final class StoredWrites {
   }
 
   public SavedWrites toMessage() {
+    SavedWrites.Builder saved = withoutKeys();
+    keys.toSave().forEach(saved::addKeys);
+    return saved.build();
+  }
+
+  /**
+   * The bytes of {@link #toMessage}, which as one message would take several times the table's
+   * memory. The table must not change while they are in use.
+   */
+  public Contents encoded() {
+    SavedWrites head = withoutKeys().build();
+    Iterable<SavedKey> saved = keys.toSave();
+    return out -> {
+      CodedOutputStream coded = CodedOutputStream.newInstance(out, WRITE_BYTES);
+      head.writeTo(coded);
+      for (SavedKey key : saved) {
+        coded.writeMessage(SavedWrites.KEYS_FIELD_NUMBER, key);
+      }
+      coded.flush();
+    };
+  }
+
+  private SavedWrites.Builder withoutKeys() {
     SavedWrites.Builder saved = SavedWrites.newBuilder();
     senders.save(saved);
-    keys.save(saved);
-    return saved.build();
+    return saved;
   }
 }
