@@ -63,9 +63,9 @@ class ManyKeysTest {
     while (table.judge(keyed(longest, added)) == Verdict.NEW) {
       table.add(keyed(longest, added++));
     }
-    long subjectBytes = 4 * added * longest.length();
+    long leastBytes = 4 * added * (longest.length() + 4 * Long.BYTES);
 
-    KnownBug.expectedToFail("brk3-1", () -> assertThat(subjectBytes).isLessThan(SMALL_HEAP));
+    KnownBug.expectedToFail("brk3-1", () -> assertThat(leastBytes).isLessThan(SMALL_HEAP));
   }
 
   private static Stamp keyed(String subject, long number) {
