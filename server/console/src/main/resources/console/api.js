@@ -21,7 +21,13 @@ export class ApiError extends Error {
 }
 
 /** A change may or may not have taken effect. */
-export class UnknownOutcome extends Error {}
+export class UnknownOutcome extends Error {
+  constructor(message, path, body) {
+    super(message);
+    const about = body?.subject ?? body?.name;
+    this.call = about ? `${path}, for ${about}` : path;
+  }
+}
 
 function noAnswer() {
   throw new ApiError(0, {
@@ -67,7 +73,7 @@ export function call(path, body) {
     } catch (error) {
       if (JUDGED.includes(error.status)) [key, mayHaveLanded] = [null, false];
       else mayHaveLanded ||= !(error.status >= 400 && error.status < 500);
-      throw mayHaveLanded ? new UnknownOutcome(error.message) : error;
+      throw mayHaveLanded ? new UnknownOutcome(error.message, path, body) : error;
     }
   };
 }

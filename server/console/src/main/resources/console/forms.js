@@ -7,23 +7,29 @@ const MOST_TOASTS = 5;
 
 function pop(tone, ...content) {
   const toasts = document.getElementById("toasts");
-  if (toasts.childElementCount >= MOST_TOASTS) toasts.firstElementChild.remove();
-  return toasts.appendChild(notice(tone, content));
+  const message = toasts.appendChild(notice(tone, content));
+  toasts.scrollTop = toasts.scrollHeight;
+  return message;
 }
 
 export function toast(tone, text) {
+  const passing = document.querySelectorAll("#toasts > :not([data-lasting])");
+  if (passing.length >= MOST_TOASTS) passing[0].remove();
   const message = pop(tone, text);
   setTimeout(() => message.remove(), TOAST_MS);
 }
 
-/** For what the operator must not miss by looking away. */
+/** For what the operator must not miss by looking away. Only its own repeat takes its place. */
 export function lastingToast(tone, text) {
+  for (const shown of document.querySelectorAll("#toasts > [data-lasting]"))
+    if (shown.dataset.lasting === text) shown.remove();
   const message = pop(
     tone,
     text,
     " ",
     button("Dismiss", () => message.remove()),
   );
+  message.dataset.lasting = text;
 }
 
 /** Runs one press at a time, and reports its failure. Disabling the control would drop the focus. */
@@ -36,7 +42,7 @@ async function act(control, work) {
     if (error instanceof UnknownOutcome)
       lastingToast(
         "warn",
-        `It is not known whether this took effect, so look or ask again. ${error.message}`,
+        `It is not known whether this took effect, so look or ask again. The call was ${error.call}. ${error.message}`,
       );
     else toast("bad", error.message);
   } finally {

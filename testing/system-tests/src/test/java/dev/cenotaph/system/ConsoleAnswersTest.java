@@ -214,6 +214,26 @@ class ConsoleAnswersTest extends ConsoleFixture {
   }
 
   @Test
+  void laterMessagesDoNotPushOutAnUnknownOutcome() {
+    go("holds");
+    loseAnswer("/v1/holds");
+    placeHold("crowded");
+    browser.awaitText(UNKNOWN);
+    browser.run(
+        """
+        import(new URL("forms.js", document.querySelector("script[src]").src)).then((forms) => {
+          for (let i = 1; i <= 6; i++) forms.toast("plain", `Passing ${i}`);
+          for (let i = 1; i <= 6; i++) forms.lastingToast("plain", `Lasting ${i}`);
+        });
+        """);
+    browser.awaitText("Lasting 6");
+
+    assertThat((String) browser.run("return document.getElementById('toasts').textContent"))
+        .contains(UNKNOWN, "/v1/holds, for crowded", "Lasting 1")
+        .doesNotContain("Passing 1");
+  }
+
+  @Test
   void aHoldIsPlacedOnceWhateverComesBetweenItsSendings() {
     go("holds");
     loseAnswer("/v1/holds");
