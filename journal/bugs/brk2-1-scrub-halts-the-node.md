@@ -15,12 +15,12 @@ Every engine ended the process after a failed flush or sync, whichever folder it
 ## Fix
 
 All five such places go through `ScratchCopy`. In a scrub's folder the failure spoils the copy instead, even if no caller waited for that write. The scrub
-fails, the copy is deleted, and the backup stays as it was.
+fails, the copy is deleted, and the backup stays as it was. Its answer was a bare 500, and now names the disk's error, as does a backup's.
 
 ## Test
 
 `HaltTest.theSameFailuresInAScratchCopyOnlySpoilIt`, with the mutant `scratch-copy-halts`. It has the key-value engine and the append log. No test fails a sync
-of the blob or search engine.
+of the blob or search engine. `RoutingTest.aScrubOrBackupWithoutRoomSaysSo` has the answer.
 
 ## Cost
 

@@ -19,17 +19,19 @@ A compaction that only lacks room no longer halts. Every other failed table file
 
 A tester of the core then showed the same deaths under writes: RocksDB keeps that compaction's error, and fails the next checkpoint's flush with it.
 So a purge now looks at the free space before each file, and cancels its compaction unless that file fits with 8 MiB to spare. The same script
-showed a blob store's copies filling the disk under its writes, so that store moves no blob unless all of them fit.
+showed a blob store's copies filling the disk under its writes, so that store moves no blob unless all of them fit. The append log looks before each write
+of its copy, and before it writes the indexes.
 
 ## Test
 
 `FailedWritesTest`, which checks the rule and not a full disk. `CompactorTest` gives a purge a figure for the free space, with the mutant
-`purge-fills-the-disk`, and so does `CollectorTest`. The testers' scripts use a real one.
+`purge-fills-the-disk`, and so do `CollectorTest` and `AppendLogEngineTest`, with `log-purge-fills-the-disk`. The testers' scripts use a real one.
 
 ## Cost
 
 A purge may give up with up to 136 MiB free. One of RocksDB's own merges that fills the disk still ends the node at its next checkpoint.
-The append log does not look first, and deletes its copy as soon as that fails. It passed the script once.
+That is a full disk in ordinary running, which ends a node at its next log write too. By reading, it breaks no promise: the merge's inputs stay whole,
+and the log still holds what was not flushed, so it costs what a kill does.
 
 ## What failed
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongSupplier;
 
 /**
  * A segmented append log. Listings are in the order of offsets, and a cursor is an offset in
@@ -34,6 +35,7 @@ public final class AppendLogEngine implements RowEngine {
 
   private final SegmentFolder segments;
   private final LogSweeper sweeper;
+  private final LongSupplier freeBytes;
 
   /** Held while a delete marks several records, of which a reader must see all or none. */
   private final StampedLock deleting = new StampedLock();
@@ -43,6 +45,11 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   AppendLogEngine(Path folder, int segmentRows) throws IOException {
+    this(folder, segmentRows, folder.toFile()::getUsableSpace);
+  }
+
+  AppendLogEngine(Path folder, int segmentRows, LongSupplier freeBytes) throws IOException {
+    this.freeBytes = freeBytes;
     segments = new SegmentFolder(folder, segmentRows);
     sweeper = new LogSweeper(segments);
   }
@@ -102,7 +109,7 @@ public final class AppendLogEngine implements RowEngine {
 
   @Override
   public void purge(Purge purge) throws IOException {
-    new LogPurger(segments, sweeper, purge).run();
+    new LogPurger(segments, sweeper, purge, freeBytes).run();
   }
 
   @Override

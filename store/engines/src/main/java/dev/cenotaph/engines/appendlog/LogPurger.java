@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Replaces each segment that has removed records by a copy without them, with a new index. The copy
@@ -19,15 +20,20 @@ final class LogPurger {
   private static final int SMALL_BYTES = 1 << 20;
   private static final int RECORDS_PER_REST = 1024;
 
+  /** More than a sealed segment's indexes take. */
+  private static final int INDEX_BYTES_PER_ROW = 64;
+
   private final SegmentFolder segments;
   private final LogSweeper sweeper;
   private final Purge purge;
+  private final LongSupplier freeBytes;
   private final ByteBuffer unwritten = ByteBuffer.allocate(2 * RecordReader.MAX_BYTES);
 
-  LogPurger(SegmentFolder segments, LogSweeper sweeper, Purge purge) {
+  LogPurger(SegmentFolder segments, LogSweeper sweeper, Purge purge, LongSupplier freeBytes) {
     this.segments = segments;
     this.sweeper = sweeper;
     this.purge = purge;
+    this.freeBytes = freeBytes;
   }
 
   void run() throws IOException {
@@ -69,6 +75,7 @@ final class LogPurger {
       for (Segment source : sources) {
         dropped.add(copyKept(source, copy));
       }
+      checkRoom((long) Place.ordinal(copy.end()) * INDEX_BYTES_PER_ROW);
       copy.seal();
       purge.throttle().rest();
     } catch (IOException | RuntimeException e) {
@@ -101,7 +108,7 @@ final class LogPurger {
       }
       if (unwritten.remaining() < RecordReader.MAX_BYTES
           || Place.ordinal(at) % RECORDS_PER_REST == 0) {
-        copy.write(unwritten);
+        write(copy);
         if (Place.position(copy.end()) - syncedBytes >= DiskBudget.SYNC_BYTES) {
           copy.sync();
           purge.throttle().wrote(Place.position(copy.end()) - syncedBytes);
@@ -110,8 +117,20 @@ final class LogPurger {
         purge.throttle().rest();
       }
     }
-    copy.write(unwritten);
+    write(copy);
     return dropped;
+  }
+
+  private void write(Segment copy) throws IOException {
+    checkRoom(unwritten.position());
+    copy.write(unwritten);
+  }
+
+  /** A copy that filled the disk would fail the store's next write, and so end the node. */
+  private void checkRoom(long bytes) throws IOException {
+    if (freeBytes.getAsLong() < bytes + Purge.SPARE_BYTES) {
+      throw new IOException("No space left to rewrite a segment of the append log");
+    }
   }
 
   /** Applies to the copy the sweeps and deletes that happened while it was being made. */

@@ -4,20 +4,25 @@ import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.readAll;
+import static dev.cenotaph.engines.Rows.tombstones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +64,24 @@ class AppendLogEngineTest extends RowEngineContract {
         RowEngine log = open(root.resolve("live"))) {
       assertThat(copy.verifier().count(everyRowOf("s"))).containsExactly(17);
       assertThat(log.verifier().count(everyRowOf("s"))).containsExactly(18);
+    }
+  }
+
+  @Test
+  void aPurgeGivesUpBeforeItFillsTheDisk() throws IOException {
+    var freeBytes = new AtomicLong(Purge.SPARE_BYTES + 10_000);
+    var purge = new Purge(2, tombstones(Map.of("ann", 2L)), Throttle.NONE);
+    try (RowEngine log = new AppendLogEngine(root, 40, freeBytes::get)) {
+      log.apply(List.of(put(1, "ann", 1, "k", "hers"), put(2, "bob", 1, "k", "x".repeat(20_000))));
+      log.sweep(everyRowOf("ann"), 10);
+      log.flush();
+
+      assertThatIOException().isThrownBy(() -> log.purge(purge)).withMessageContaining("No space");
+      log.apply(List.of(put(3, "bob", 1, "k", "more")));
+      freeBytes.addAndGet(20_000);
+      log.purge(purge);
+
+      assertThat(log.verifier().count(everyRowOf("bob"))).containsExactly(2);
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Throwables;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
@@ -24,14 +25,18 @@ import dev.cenotaph.store.actions.ActionAudit;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's status, and what an operator may ask of it. Each covers all the node's copies. */
 record OperatorRoutes(Router router, ActionAudit actions) {
+  private static final Logger LOG = LoggerFactory.getLogger(OperatorRoutes.class);
   private static final int MAX_OPTIONS_BYTES = 16 << 10;
 
   /** What became of one copy's repair: either its report, or why it changed nothing. */
@@ -72,17 +77,32 @@ record OperatorRoutes(Router router, ActionAudit actions) {
   private void backup(Context call) {
     AsyncReply.answer(
         call,
-        onEach(router.node().copies(), Store::backup),
+        withCause("backup", onEach(router.node().copies(), Store::backup)),
         all -> Bodies.write(call, all.size() == 1 ? all.get(0) : new Listing<>(all, null)));
   }
 
   private void scrub(Context call) {
     AsyncReply.answer(
         call,
-        onEach(router.node().copies(), Store::scrub),
+        withCause("scrub", onEach(router.node().copies(), Store::scrub)),
         each -> {
           List<BackupInfo> all = each.stream().flatMap(List::stream).toList();
           Bodies.write(call, new Listing<>(all, null));
+        });
+  }
+
+  /** Tells the operator of a failure of the disks, which is theirs to mend. */
+  private static <T> CompletableFuture<T> withCause(String work, CompletableFuture<T> result) {
+    return result.exceptionallyCompose(
+        failure -> {
+          if (!(Failure.unwrap(failure) instanceof UncheckedIOException disk)) {
+            return result;
+          }
+          LOG.error("A {} failed", work, disk);
+          throw new Problem(
+              500,
+              "The %s failed: %s. Make room for a backup or mend the disk, and ask again"
+                  .formatted(work, Throwables.getRootCause(disk).getMessage()));
         });
   }
 

@@ -25,6 +25,7 @@ import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -271,6 +272,17 @@ class RoutingTest {
         .containsExactly("0", "2", "3");
     assertThat(json(operate("POST", "/v1/accept-loss"), 409).get("detail").asText())
         .contains("Shard 0", "Shard 2", "Shard 3");
+  }
+
+  @Test
+  void aScrubOrBackupWithoutRoomSaysSo() throws Exception {
+    start(QUEUE);
+    node.copy(2).backupFailure = new UncheckedIOException(new IOException("No space left"));
+
+    for (String work : List.of("scrub", "backup")) {
+      assertThat(json(operate("POST", "/v1/" + work), 500).get("detail").asText())
+          .contains(work + " failed: No space left", "Make room");
+    }
   }
 
   private void start(StoreSpec spec) throws IOException {

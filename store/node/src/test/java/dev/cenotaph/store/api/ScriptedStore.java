@@ -49,6 +49,7 @@ final class ScriptedStore implements Store {
   volatile Function<Write, Rejection> verdict = write -> null;
   volatile boolean leads = true;
   volatile RuntimeException readFailure;
+  volatile RuntimeException backupFailure;
   volatile Runnable beforeRead = () -> {};
   volatile Runnable afterRead = () -> {};
 
@@ -169,6 +170,9 @@ final class ScriptedStore implements Store {
 
   @Override
   public CompletableFuture<BackupInfo> backup() {
+    if (backupFailure != null) {
+      return CompletableFuture.failedFuture(backupFailure);
+    }
     return CompletableFuture.completedFuture(
         new BackupInfo("/backups/" + (shard + 1), 7, 0, 1, 0, 0));
   }
