@@ -16,7 +16,7 @@ The checks read markers and the log, and never the rows. A primary that answered
 ## Fix
 
 Whatever is to replace data is opened and read whole first. A restore then refuses. A repair refuses unless `--from` names that copy, and then sets
-its own data aside. A rebuild or a seed goes on, and sets its own data aside. A replica is not restored if its primary has gone on without its rows.
+its own data aside. A rebuild goes on, and sets its own data aside. A replica [refuses a damaged seed](ops3-5-replica-takes-a-damaged-seed.md). A replica is not restored if its primary has gone on without its rows.
 
 A replica that is restored while its primary is down has [its own file](ops2-2-restored-replica-left-out.md).
 

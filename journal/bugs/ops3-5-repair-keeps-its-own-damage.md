@@ -24,7 +24,7 @@ It reads the copies that go furthest in turn, its own data included, and takes t
 
 ## Cost
 
-A repair reads the node's data whole. Time not measured. A replica that is sent a damaged backup still takes it, and sets its own rows aside.
+A repair reads the node's data whole. Time not measured. The replica's part has [its own file](ops3-5-replica-takes-a-damaged-seed.md).
 
 ## What failed
 

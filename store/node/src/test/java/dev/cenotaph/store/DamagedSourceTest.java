@@ -85,7 +85,39 @@ class DamagedSourceTest {
   }
 
   @Test
-  void aReplicaThatIsSentADamagedBackupSetsItsDataAside() throws Exception {
+  void aReplicaThatIsSentADamagedBackupKeepsItsRows() throws Exception {
+    sendTheReplicaADamagedBackup();
+
+    assertThat(replica.store().status().notServing()).contains("is damaged", "accept-loss");
+    assertThat(replica.store().status().appliedOffset()).isEqualTo(5);
+    until(() -> replica.leads());
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aReplicaTakesADamagedBackupAtTheOperatorsWordAndSetsItsDataAside() throws Exception {
+    sendTheReplicaADamagedBackup();
+
+    replica.store().acceptLoss(RepairOptions.NONE).get();
+    replica.awaitCaughtUpWith(primary);
+    replica.close();
+
+    assertThat(replica.backups().all()).map(Backup::marker).anyMatch(kept -> kept.offset() == 5);
+  }
+
+  @Test
+  void aReplicaFollowsAgainOnceItsPrimaryHasASoundBackup() throws Exception {
+    sendTheReplicaADamagedBackup();
+
+    primary.put("ann", 0, 5);
+    primary.store().backup().get();
+    replica.awaitCaughtUpWith(primary);
+
+    assertThat(replica.keysOf("bob")).isEqualTo(keys(10, 200));
+  }
+
+  /** Returns once the replica has taken the backup or refused it. */
+  private void sendTheReplicaADamagedBackup() throws Exception {
     replica.close();
     primary.close();
     TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
@@ -93,10 +125,13 @@ class DamagedSourceTest {
     primary.put("bob", 10, 200);
     until(() -> primary.store().status().logStartOffset() > 5);
 
-    replica.serve(NO_TRIMMING);
-    replica.close();
-
-    assertThat(replica.backups().all()).map(Backup::marker).anyMatch(kept -> kept.offset() == 5);
+    replica.start(NO_TRIMMING);
+    until(
+        () -> {
+          StoreStatus status = replica.store().status();
+          return status.appliedOffset() > 5
+              || String.valueOf(status.notServing()).contains("is damaged");
+        });
   }
 
   @Test

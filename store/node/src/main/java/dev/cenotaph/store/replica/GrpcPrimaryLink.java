@@ -165,7 +165,16 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     try {
       Position position = position(context.identity().shard(), from);
       blocking(() -> FolderTransfer.fetch(channel, position, context.data(), listener::onProgress));
-      listener.onFetched();
+      String damage =
+          from.offset() == 0
+              ? null
+              : context.data().damageInIncoming(context.identity().store().kind());
+      if (damage == null) {
+        listener.onFetched();
+      } else {
+        Io.checked(context.data()::tidy);
+        listener.onDamaged(damage);
+      }
     } catch (IOException e) {
       listener.onFailure(e);
     } finally {

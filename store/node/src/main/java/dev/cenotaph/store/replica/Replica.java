@@ -53,7 +53,6 @@ public final class Replica implements NodeRole {
   private void swapInSeed() {
     try {
       current.close();
-      context.setAsideUnlessIncomingIsSound();
       context.data().swapIn();
       current = new ReplicaIncarnation(context, served);
     } catch (IOException | RuntimeException e) {
@@ -103,10 +102,10 @@ public final class Replica implements NodeRole {
   public RepairReport acceptLoss(RepairOptions options) throws IOException {
     checkArgument(options.equals(RepairOptions.NONE), "A replica can only seed from its primary");
     checkState(
-        current.follower().diverged(),
+        current.follower().diverged() || current.follower().refusesSeed(),
         "This replica holds nothing that its primary is known to lack");
     Backup aside = current.store().setAside();
-    // The older backups are of the same abandoned history, and one may go further than the data.
+    // The older backups are of the rows that it gives up, and one may go further than the data.
     context.backups().setAside(backup -> true);
     current.follower().giveUpData();
     return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString());

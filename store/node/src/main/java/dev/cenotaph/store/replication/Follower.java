@@ -1,5 +1,6 @@
 package dev.cenotaph.store.replication;
 
+import com.google.common.collect.Comparators;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.log.Frame;
@@ -24,6 +25,7 @@ public final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration SLOW_RETRY = Duration.ofSeconds(5);
+  private static final Duration SLOWEST_RETRY = Duration.ofMinutes(5);
 
   /** The primary sends something twice a second. */
   private static final Duration TOO_SILENT = Duration.ofSeconds(5);
@@ -31,6 +33,11 @@ public final class Follower {
   private static final String DIVERGED =
       "It holds records that its primary's log does not, and keeps them. Read from it what you need,"
           + " or repair the primary from it; \"cenotaph accept-loss\" on this node gives them up";
+
+  private static final String DAMAGED_SEED =
+      "Its primary's backup is damaged (%s), so it keeps its own rows. Mend the primary's rows if"
+          + " need be, and back it up again. \"cenotaph accept-loss\" on this node sets its rows"
+          + " aside, and takes the backup as it is";
 
   private final Loop loop;
   private final PrimaryLink link;
@@ -44,6 +51,7 @@ public final class Follower {
   private volatile boolean stopped;
   private volatile boolean seeded;
   private volatile boolean givenUp;
+  private volatile boolean refusesSeed;
   private volatile boolean primaryChanged;
   private volatile @Nullable String obstacle;
   private volatile long heardNanos;
@@ -52,6 +60,9 @@ public final class Follower {
 
   /** Stands for the pause before the next connection, if one is under way. On the loop. */
   private @Nullable Object pausing;
+
+  /** Grows with each damaged backup, since the next is likely to be the same. On the loop. */
+  private Duration seedPause = SLOW_RETRY;
 
   /**
    * @param loop writes large values and waits for checkpoints, so it must be this follower's own
@@ -108,14 +119,24 @@ public final class Follower {
     return DIVERGED.equals(obstacle);
   }
 
-  /** Has the replica seed itself, whatever it holds. */
+  /** Whether it needs a backup, and keeps its rows because the last that it fetched was damaged. */
+  public boolean refusesSeed() {
+    return refusesSeed;
+  }
+
+  /** Has the replica seed itself, whatever it holds and whatever the backup's state. */
   public void giveUpData() {
     givenUp = true;
+    cutPauseShort();
   }
 
   /** Cuts short the pause after a failure, which was the former primary's. */
   public void primaryChanged() {
     primaryChanged = true;
+    cutPauseShort();
+  }
+
+  private void cutPauseShort() {
     later(
         () -> {
           if (pausing != null) {
@@ -181,7 +202,9 @@ public final class Follower {
   }
 
   private void seedBecause(String why) {
-    reportObstacle(why + ". Seeding from a backup");
+    if (!refusesSeed) {
+      reportObstacle(why + ". Seeding from a backup");
+    }
     link.seed(position(), new Seeding());
   }
 
@@ -308,6 +331,8 @@ public final class Follower {
       // A heartbeat clears no obstacle while records wait, since the next of them may fail again.
       if (piece.getFramesCount() > 0 || replayer.offset() >= piece.getDurableOffset()) {
         obstacle = null;
+        refusesSeed = false;
+        seedPause = SLOW_RETRY;
       }
       if (replayer.offset() >= target) {
         replayer.applied().thenRun(data::open);
@@ -332,6 +357,17 @@ public final class Follower {
     @Override
     public void onFailure(IOException why) {
       later(() -> failed(why, SLOW_RETRY));
+    }
+
+    @Override
+    public void onDamaged(String damage) {
+      later(
+          () -> {
+            refusesSeed = true;
+            reportObstacle(DAMAGED_SEED.formatted(damage));
+            retryAfter(givenUp ? RETRY : seedPause);
+            seedPause = Comparators.min(seedPause.multipliedBy(2), SLOWEST_RETRY);
+          });
     }
   }
 }

@@ -33,12 +33,18 @@ public interface PrimaryLink {
 
     /** Nothing of the backup is left. */
     void onFailure(IOException why);
+
+    /** The backup is damaged, so it may not replace the replica's rows. Nothing of it is left. */
+    void onDamaged(String damage);
   }
 
   /** Streams the primary's synced log from a position onwards. */
   Subscription follow(LogMarker from, Receiver receiver);
 
-  /** Fetches a backup that goes further than the position. It may hold up the loop meanwhile. */
+  /**
+   * Fetches a backup that goes further than the position. It must be sound, unless the position is
+   * the log's start and so there are no rows to lose. It may hold up the loop meanwhile.
+   */
   void seed(LogMarker from, SeedListener listener);
 
   /** Offers this copy to a primary that has lost its log, and sends it if a repair wants it. */
