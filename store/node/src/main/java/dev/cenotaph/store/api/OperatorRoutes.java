@@ -99,10 +99,16 @@ record OperatorRoutes(Router router, ActionAudit actions) {
             return result;
           }
           LOG.error("A {} failed", work, disk);
+          String causes =
+              Throwables.getCausalChain(disk).stream()
+                  .skip(1)
+                  .map(cause -> String.valueOf(cause.getMessage()))
+                  .distinct()
+                  .collect(joining(": "));
           throw new Problem(
               500,
               "The %s failed: %s. Make room for a backup or mend the disk, and ask again"
-                  .formatted(work, Throwables.getRootCause(disk).getMessage()));
+                  .formatted(work, causes));
         });
   }
 

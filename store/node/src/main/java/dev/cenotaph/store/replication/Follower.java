@@ -127,7 +127,9 @@ public final class Follower {
   /** Has the replica seed itself, whatever it holds and whatever the backup's state. */
   public void giveUpData() {
     givenUp = true;
-    cutPauseShort();
+    if (refusesSeed) {
+      cutPauseShort();
+    }
   }
 
   /** Cuts short the pause after a failure, which was the former primary's. */
