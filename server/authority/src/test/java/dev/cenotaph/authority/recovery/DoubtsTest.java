@@ -8,9 +8,11 @@ import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,35 @@ class DoubtsTest {
     assertThat(subjects(found.disk("a", now.copy().acknowledge()).recover())).contains("ann");
     found.marks.add(now.mark());
     assertThat(subjects(found.disk("a", now).recover())).contains("ann");
+  }
+
+  @Test
+  void aDeposedLeadersReopeningIsNotAppliedUnasked() throws IOException {
+    Timeline leader = now.deposed().reopen("first");
+    found.disk("a", leader).store("ledger-0", now);
+
+    boolean safe = asksOr("first", result -> result.state().view().subject("first").getErased());
+
+    KnownBug.expectedToFail("brk5-1", () -> assertThat(safe).isTrue());
+  }
+
+  @Test
+  void norIsItsLiftOfAHold() throws IOException {
+    Timeline leader = now.hold("bo").deposed().lift("bo");
+    found.disk("a", leader).store("ledger-0", now);
+
+    boolean safe = asksOr("bo", result -> !holds(result).activeOn("bo").isEmpty());
+
+    KnownBug.expectedToFail("brk5-1", () -> assertThat(safe).isTrue());
+  }
+
+  private boolean asksOr(String subject, Predicate<Result> right) {
+    try {
+      return right.test(found.recover());
+    } catch (RecoveryRefusedException refused) {
+      assertThat(refused).hasMessageContaining(subject);
+      return true;
+    }
   }
 
   private static List<String> subjects(Result result) {
