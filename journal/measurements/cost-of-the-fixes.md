@@ -18,6 +18,34 @@ costs that; a job's writes now pass through ordered lines, and complete on the c
 With one copy, the servers' CPU is in [the runs of an authority's restart](../bugs/known-21-authority-restart-fails-writes.md).
 Fixes that came after `dd1b493a` are not in these figures.
 
+## From `41f308ab` to `cd755fb2`
+
+The same command ran on the two commits in turn, old first, three times each, with no run left out and none to warm up. The 32-core AMD EPYC VM ran nothing else,
+but its host was busy: the last row is how long the VM's cores, all together, waited for the host's during each whole run of 114 to 157 s.
+
+| Figure, in the order of the runs | `41f308ab` | `cd755fb2` |
+|---|---|---|
+| Server CPU-s a million | 124.8; 118.8; 140.1 | 119.6; 150.9; 123.7 |
+| Bench CPU-s a million | 26.6; 15.2; 26.1 | 27.3; 21.0; 28.7 |
+| Writes a second | 148,773; 174,638; 140,967 | 149,883; 142,424; 149,904 |
+| Write p50, ms | 38.2; 4,227; 44.5 | 24.5; 2,724; 12.5 |
+| Write p99, ms | 372; 6,910; 2,382 | 147; 5,640; 64 |
+| Complete p99, ms | 2,044; 2,411; 1,912 | 989; 1,637; 122 |
+| Disk bytes a write | 5,787; 4,175; 6,986 | 7,030; 5,545; 8,917 |
+| Takeovers | 0; 1; 0 | 0; 0; 0 |
+| Wait for the host, CPU-s | 393; 354; 289 | 142; 244; 13 |
+
+No run had a violation, a failed write or an unfinished erasure. The servers' median went from 124.8 to 123.7, inside the old code's range. Each commit's
+runs differ by 18% or more, so a smaller cost would not show.
+
+The new code's lower latencies show no gain, because each of its runs waited less for the host than any of the old code's. In three runs, two old and one new,
+the bench itself sent 2 to 7 s late at p99. The old code's second run had a takeover with no fault injected, whose cause we did not look for.
+
+Two medians lie just above the old range: the bench's CPU, 27.3 against 26.1, and disk bytes a write, 7,030 against 5,787. Both were lowest in each commit's slowest
+run, and these runs cannot tell the code's share from the host's.
+
+PostgreSQL is not in these figures.
+
 ## The recorded history
 
 An independent tester's load and checker, which record every call while nodes are killed, paused, cut off and given old or empty disks, were run again at
