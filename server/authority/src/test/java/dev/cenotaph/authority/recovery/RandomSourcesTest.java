@@ -211,8 +211,9 @@ class RandomSourcesTest {
                   tip ->
                       generation(tip.view(), subject) >= generation(trunk.view(), subject)
                           || (!result.subject(subject).getErased()
-                              && !tip.holds().activeOn(subject).stream()
-                                  .allMatch(this::endedInTrunk)))
+                              && (!tip.holds().activeOn(subject).stream()
+                                      .allMatch(this::endedInTrunk)
+                                  || asksUnknownToTrunk(tip, subject))))
               .flatMap(tip -> reasons(tip.view(), subject).stream())
               .toList();
       assertThat(kept).doesNotHaveDuplicates().containsAll(owed);
@@ -231,6 +232,26 @@ class RandomSourcesTest {
                 assertThat(requests(result).filter(r -> r.getAtMs() == cancelled.getAtMs()))
                     .singleElement()
                     .matches(same -> same.getCancelledAtMs() != 0 || same.getErasureId() != 0));
+  }
+
+  /**
+   * The trunk's erasure cannot have answered such a request, so the hold that it waits for stays.
+   */
+  private boolean asksUnknownToTrunk(Timeline tip, String subject) {
+    return requests(tip.view())
+        .filter(
+            r ->
+                r.getSubject().equals(subject)
+                    && r.getErasureId() == 0
+                    && r.getCancelledAtMs() == 0)
+        .anyMatch(
+            waiting ->
+                requests(trunk.view())
+                    .noneMatch(
+                        r ->
+                            r.getAtMs() == waiting.getAtMs()
+                                || (r.getSubject().equals(subject)
+                                    && r.getCancelledAtMs() > waiting.getAtMs())));
   }
 
   private boolean endedInTrunk(Hold hold) {
