@@ -16,17 +16,19 @@ Unit tests show the same for the reopening and for the lift of a legal hold.
 
 ## Fix
 
-None yet: it was found minutes before the last changes were due. Such a reopening or lift needs the operator's ruling too. For a lift,
-the recovery must first know how far the disk's commands are committed, where it now knows that only of its fences.
+A subject who is live only by such a reopening is in doubt. `--erase-doubtful` erases them again, and `--spare` leaves them reopened under a hold.
+
+Still open: the lift, and by reading a cancellation. The recovery must first know how far the disk's commands are committed, where it now knows that
+only of its fences. There was no time to try that.
 
 ## Test
 
-`DoubtsTest.aDeposedLeadersReopeningIsNotAppliedUnasked` and `norIsItsLiftOfAHold` are expected to fail.
+`DoubtsTest.aDeposedLeadersReopeningIsNotAppliedUnasked`, which was expected to fail before the fix. `norIsItsLiftOfAHold` still is.
 
 ## Cost
 
-None.
+One more question for the operator, about a true reopening that no store had fetched.
 
 ## What failed
 
-Nothing was tried.
+Nothing.

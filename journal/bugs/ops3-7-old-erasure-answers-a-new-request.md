@@ -31,4 +31,6 @@ request's erasure, since a repeat leaves no record of its own.
 
 ## What failed
 
-Nothing.
+An independent reader ran more seeds of `RandomSourcesTest`, and seed 140 failed. Its rule had to learn that such a hold stays. The seed then showed
+that the same recovery was refused when run again, because the recovered state seemed to have erased the subject without knowing of the hold. A state
+that has the hold is no longer said not to know of it.

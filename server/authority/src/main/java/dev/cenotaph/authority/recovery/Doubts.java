@@ -28,6 +28,11 @@ final class Doubts {
   /** By subject: the generation that a spared erasure in a disk's tail would have ended. */
   private final Map<String, Long> sparedFrom = new HashMap<>();
 
+  /** One in a disk's tail. If it never committed, the subject's last erasure still stands. */
+  private record Reopening(Act act, String why) {}
+
+  private final List<Reopening> reopenings = new ArrayList<>();
+
   Doubts(Ruling ruling, List<String> notes) {
     this.ruling = ruling;
     this.notes = notes;
@@ -38,15 +43,46 @@ final class Doubts {
     OptionalLong first = OptionalLong.empty();
     for (Act act : disk.view().acts(committed, disk.length() - committed)) {
       String why =
-          "%s has %s's erasure of %s from %s, which Raft may have discarded"
-              .formatted(disk.name(), act.by(), act.subject(), Instant.ofEpochMilli(act.atMs()));
-      if (Generations.isTombstone(act.generation())
-          && spares(act.subject(), disk.intents(act.position() - 1, 1).get(0), why)) {
+          "%s has %s's %s of %s from %s, which Raft may have discarded"
+              .formatted(
+                  disk.name(),
+                  act.by(),
+                  Generations.isTombstone(act.generation()) ? "erasure" : "reopening",
+                  act.subject(),
+                  Instant.ofEpochMilli(act.atMs()));
+      if (!Generations.isTombstone(act.generation())) {
+        reopenings.add(new Reopening(act, why));
+      } else if (spares(act.subject(), disk.intents(act.position() - 1, 1).get(0), why)) {
         sparedFrom.merge(act.subject(), act.generation() - 1, Math::min);
         first = first.isPresent() ? first : OptionalLong.of(act.position());
       }
     }
     return first;
+  }
+
+  /**
+   * Erases again each subject who is live only by a disk's tail, unless the operator spares them.
+   */
+  void judgeReopenings(Image state, HoldMerge holds, Map<String, Intent> deferred) {
+    for (Reopening each : reopenings) {
+      String subject = each.act.subject();
+      List<Act> history = state.view().history(subject);
+      Act last = history.isEmpty() ? null : history.get(history.size() - 1);
+      if (last == null
+          || last.generation() != each.act.generation()
+          || last.atMs() != each.act.atMs()) {
+        continue;
+      }
+      Intent erasure = state.intents(history.get(history.size() - 2).position() - 1, 1).get(0);
+      if (spares(subject, erasure, each.why)) {
+        continue;
+      }
+      if (holds.protects(subject, last.generation())) {
+        deferred.putIfAbsent(subject, erasure);
+      } else {
+        Merge.erase(state, subject, erasure);
+      }
+    }
   }
 
   /** Doubts an erasure that another history's reopening may have followed. */

@@ -145,7 +145,7 @@ final class HoldMerge {
         if (tombstone(image.view(), subject, hold.generation)
                 .filter(at -> at > delivered)
                 .isPresent()
-            && !hasEnded(image, hold.record)) {
+            && same(image, hold.record).isEmpty()) {
           disputes.add(
               "%s has a legal hold on %s, whom %s erased without knowing of it; with --overrule %3$s that erasure waits for the hold"
                   .formatted(hold.in.name(), subject, image.name()));
@@ -309,13 +309,16 @@ final class HoldMerge {
   }
 
   private static boolean hasEnded(Image image, Hold hold) {
-    HoldBook book = book(image);
-    List<Hold> same =
-        book.holdsOf(hold.getSubject()).stream()
-            .mapToObj(number -> book.hold(number).orElseThrow())
-            .filter(other -> Identity.of(other).equals(Identity.of(hold)))
-            .toList();
+    List<Hold> same = same(image, hold);
     return !same.isEmpty() && same.stream().allMatch(other -> other.getEndedAtMs() != 0);
+  }
+
+  private static List<Hold> same(Image image, Hold hold) {
+    HoldBook book = book(image);
+    return book.holdsOf(hold.getSubject()).stream()
+        .mapToObj(number -> book.hold(number).orElseThrow())
+        .filter(other -> Identity.of(other).equals(Identity.of(hold)))
+        .toList();
   }
 
   /** The position of the erasure that ended a generation. */

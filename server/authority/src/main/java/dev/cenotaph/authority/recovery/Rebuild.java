@@ -140,6 +140,7 @@ final class Rebuild {
     late.undone().stream()
         .filter(undone -> !words.judges(undone.subject()))
         .forEach(undone -> redo(undone, holds, deferred));
+    doubts.judgeReopenings(state, holds, deferred);
     Map<String, Intent> spared = doubts.settle();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));

@@ -111,11 +111,14 @@ class DoubtsTest {
   @Test
   void aDeposedLeadersReopeningIsNotAppliedUnasked() throws IOException {
     Timeline leader = now.deposed().reopen("first");
-    found.disk("a", leader).store("ledger-0", now);
 
-    boolean safe = asksOr("first", result -> result.state().view().subject("first").getErased());
+    assertThatThrownBy(found.disk("a", leader).store("ledger-0", now)::recover)
+        .hasMessageContaining("a has ghost's reopening of first");
+    Result erased = found.disk("a", leader).ruling(true).recover();
+    Result spared = found.disk("a", leader).ruling(false, "first").recover();
 
-    KnownBug.expectedToFail("brk5-1", () -> assertThat(safe).isTrue());
+    assertThat(erased.state().view().subject("first").getErased()).isTrue();
+    assertThat(spared.state().view().subject("first").getGeneration()).isEqualTo(3);
   }
 
   @Test
