@@ -103,7 +103,7 @@ public final class Controls {
                 throw new UnavailableException(
                     what
                         + " is in force, but not confirmed. Half or more of the store nodes are silent, so its loss with the"
-                        + " authority's disks could go unnoticed. Start them, and ask again");
+                        + " authority's disks could go unnoticed. Start them, and ask again. If they are running, see whether an alert asks for a recovery");
               }
               return outcome;
             });

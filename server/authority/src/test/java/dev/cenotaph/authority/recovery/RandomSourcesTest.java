@@ -45,6 +45,10 @@ class RandomSourcesTest {
 
   private final Map<String, Timeline> sources = new LinkedHashMap<>();
   private final Set<String> events = new HashSet<>();
+
+  /** Those whose reopening was in doubt, and whom the operator has had erased again. */
+  private final Set<String> erasedAgain = new HashSet<>();
+
   private Timeline trunk;
   private Timeline store;
 
@@ -146,6 +150,9 @@ class RandomSourcesTest {
       if (!refusal.getMessage().matches("(?s).*newest has olga's .* Raft may have discarded.*")) {
         throw refusal;
       }
+      SUBJECTS.stream()
+          .filter(subject -> refusal.getMessage().contains("reopening of " + subject))
+          .forEach(erasedAgain::add);
       return attempt(found.ruling(true), names, earlier);
     }
   }
@@ -192,6 +199,9 @@ class RandomSourcesTest {
           && !ends.isEmpty()
           && Collections.max(ends, Comparator.comparingLong(Act::atMs)).generation() % 2 == 0) {
         // The erasure came after the other history's reopening.
+        highest++;
+      }
+      if (highest % 2 == 1 && erasedAgain.contains(subject)) {
         highest++;
       }
       if (generation(result, subject) != highest) {

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -33,6 +34,9 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
   private static final int MOVES_PER_PACK = 65_536;
   private static final int MOVES_PER_TURN = 256;
   private static final int COPIES_PER_REST = 64;
+
+  /** What the copies under way may yet write. A node's shards share its disk. */
+  private static final AtomicLong CLAIMED_BYTES = new AtomicLong();
 
   private interface Visitor {
     void visit(StoredRow row, Extent extent) throws IOException;
@@ -62,8 +66,12 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
         });
     if (!Collections.disjoint(doomed, census.usedBytes().keySet())) {
       Map<Long, Long> emptied = Maps.filterKeys(sizes, doomed::contains);
-      checkRoom(Maps.filterKeys(census.usedBytes(), doomed::contains).values());
-      copyOut(emptied, throttle);
+      long bytes = claimRoom(Maps.filterKeys(census.usedBytes(), doomed::contains).values());
+      try {
+        copyOut(emptied, throttle);
+      } finally {
+        CLAIMED_BYTES.addAndGet(-bytes);
+      }
       if (!census(emptied, throttle).usedBytes().isEmpty()) {
         throw new IOException("A blob cannot be moved, because no look-up finds its row");
       }
@@ -77,11 +85,17 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
   }
 
   /** A copy that filled the disk would fail the store's next write, and so end the node. */
-  private void checkRoom(Collection<Long> sizes) throws IOException {
+  private long claimRoom(Collection<Long> sizes) throws IOException {
     long bytes = sizes.stream().mapToLong(Long::longValue).sum();
-    if (freeBytes.getAsLong() < bytes + Purge.SPARE_BYTES) {
-      throw new IOException("No space left to move %d MiB of blobs".formatted(bytes >> 20));
+    synchronized (CLAIMED_BYTES) {
+      // Read first, since a copy that ends meanwhile has used its claim.
+      long claimed = CLAIMED_BYTES.get();
+      if (freeBytes.getAsLong() < claimed + bytes + Purge.SPARE_BYTES) {
+        throw new IOException("No space left to move %d MiB of blobs".formatted(bytes >> 20));
+      }
+      CLAIMED_BYTES.addAndGet(bytes);
     }
+    return bytes;
   }
 
   private Census census(Map<Long, Long> sizes, Throttle throttle) throws IOException {

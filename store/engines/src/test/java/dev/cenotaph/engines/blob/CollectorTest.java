@@ -6,14 +6,17 @@ import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.tombstones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,5 +36,41 @@ class CollectorTest {
       engine.purge(purge);
       assertThat(engine.get("bob", "key", SHOW_ALL)).isPresent();
     }
+  }
+
+  @Test
+  void twoShardsDoNotCountTheSameRoom(@TempDir Path folder) throws IOException {
+    LongSupplier roomForOne = () -> Purge.SPARE_BYTES + 150_000;
+    var erased = tombstones(Map.of("ann", 2L));
+    List<IOException> refusals = new ArrayList<>();
+    try (var first = withWaste(new BlobEngine(folder.resolve("a"), roomForOne));
+        var second = withWaste(new BlobEngine(folder.resolve("b"), roomForOne))) {
+      Throttle purgeTheSecond =
+          () -> {
+            if (refusals.isEmpty() && copying()) {
+              refusals.add(
+                  catchIOException(() -> second.purge(new Purge(101, erased, Throttle.NONE))));
+            }
+          };
+      first.purge(new Purge(101, erased, purgeTheSecond));
+
+      assertThat(refusals).singleElement().asString().contains("No space left");
+      second.purge(new Purge(101, erased, Throttle.NONE));
+    }
+  }
+
+  private static boolean copying() {
+    return StackWalker.getInstance()
+        .walk(calls -> calls.anyMatch(call -> call.getMethodName().equals("copyOut")));
+  }
+
+  private static BlobEngine withWaste(BlobEngine engine) throws IOException {
+    engine.apply(List.of(put(1, "ann", 1, "key", "hers")));
+    for (int i = 2; i <= 101; i++) {
+      engine.apply(List.of(put(i, "bob", 1, "key" + i, "x".repeat(1000))));
+    }
+    engine.sweep(everyRowOf("ann"), 10);
+    engine.flush();
+    return engine;
   }
 }
