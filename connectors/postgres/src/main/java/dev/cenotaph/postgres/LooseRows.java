@@ -39,6 +39,27 @@ final class LooseRows {
         .toList();
   }
 
+  /**
+   * A rule's loose joins. One that is no longer listed passes its column to the join in its place.
+   */
+  static List<Map<String, String>> followRenames(Rule was, PersonalTable table) {
+    List<Map<String, String>> before =
+        was.listed().via().stream().map(PostgresConfig.Via::on).toList();
+    List<Map<String, String>> now = table.viaLinks().stream().map(LooseRows::on).toList();
+    return was.loose().stream()
+        .map(
+            join -> {
+              int place = before.indexOf(join);
+              boolean replaced =
+                  !now.contains(join)
+                      && place >= 0
+                      && place < now.size()
+                      && !before.contains(now.get(place));
+              return replaced ? now.get(place) : join;
+            })
+        .toList();
+  }
+
   private static Map<String, String> on(Link.Via link) {
     return link.pairs().stream()
         .collect(toMap(pair -> pair.own().name(), pair -> pair.other().name()));

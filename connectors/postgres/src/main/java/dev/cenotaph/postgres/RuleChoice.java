@@ -119,7 +119,7 @@ final class RuleChoice {
       Schema.Entry was = earlier(table.oid, table.name);
       List<Map<String, String>> nulled = LooseRows.nulledJoins(draft, table);
       Set<Map<String, String>> loose =
-          new LinkedHashSet<>(was == null ? List.of() : was.rule().loose());
+          new LinkedHashSet<>(was == null ? List.of() : LooseRows.followRenames(was.rule(), table));
       if (!nulled.isEmpty() && mayAddColumns(table.rule.listed())) {
         loose.addAll(nulled);
       }

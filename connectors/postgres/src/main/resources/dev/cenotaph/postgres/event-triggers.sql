@@ -5,18 +5,20 @@
 -- does no harm, and the agent looks for ownerless rows after any partition that this has missed.
 CREATE OR REPLACE FUNCTION cenotaph_private.note_leaving(statements text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  names text[] := ARRAY(SELECT CASE WHEN word[1] IS NULL THEN lower(word[2]) ELSE replace(word[1], '""', '"') END
+  -- Each is "schema.name", or ".name" if it has no schema.
+  names text[] := ARRAY(SELECT concat(replace(word[1], '""', '"'), lower(word[2]), '.', replace(word[3], '""', '"'), lower(word[4]))
     FROM regexp_matches(statements, '(?:drop\s+table|detach\s+partition)\s([^;]*)', 'gi') statement,
-      regexp_matches(statement[1], '"((?:[^"]|"")+)"|([\w$]+)', 'g') word);
+      regexp_matches(statement[1], '(?:(?:"((?:[^"]|"")+)"|([\w$]+))\s*\.\s*)?(?:"((?:[^"]|"")+)"|([\w$]+))', 'g') word);
   item record;
 BEGIN
   -- A concurrent detach must take no such lock, so it is left to the agent.
-  IF names = '{}' OR 'concurrently' = ANY (names) THEN
+  IF names = '{}' OR '.concurrently' = ANY (names) THEN
     RETURN;
   END IF;
   FOR item IN WITH RECURSIVE part (id, relation) AS (
-        SELECT id, relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation
-        WHERE relation <> root AND relname = ANY (names) AND pg_has_role(session_user, relowner, 'MEMBER')
+        SELECT id, relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relation <> root AND pg_has_role(session_user, relowner, 'MEMBER') AND (nspname || '.' || relname = ANY (names)
+          OR '.' || relname = ANY (names) AND to_regclass(format('pg_temp.%I', relname)) IS NULL)
         UNION SELECT id, inhrelid::regclass FROM part JOIN pg_inherits ON inhparent = relation)
       SELECT id, relation, inhparent::regclass AS parent, to_regproc('cenotaph_rules.leave_all_' || id) AS note
       FROM part JOIN pg_inherits ON inhrelid = relation LOOP

@@ -90,6 +90,19 @@ class LostParentsTest extends AttachedBank {
   }
 
   @Test
+  void thoughItsJoinColumnHasBeenRenamed() throws Exception {
+    add(REVIEWS.formatted(""), BY_AUTHOR.formatted(""));
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
+    config = listing(BY_AUTHOR.formatted("").replace("author", "writer"));
+    new Attachment(config).attachAfter("ALTER TABLE reviews RENAME author TO writer");
+    sql(app, "UPDATE reviews SET writer = 'di' WHERE id = 1");
+
+    erase("di");
+
+    assertThat(server.sql(BODIES)).containsExactly("by a guest");
+  }
+
+  @Test
   void eachOfItsJoinsKeepsItsOwnOwner() throws Exception {
     add(
         """
@@ -215,6 +228,17 @@ class LostParentsTest extends AttachedBank {
     erase("cy");
 
     assertThat(server.sql("TABLE bids")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_temp.payments_new", "payments_new"})
+  void droppingANamesakeWaitsForNoReaderOfThePartition(String name) throws Exception {
+    addSlips();
+    sql(app, "BEGIN; SELECT FROM payments");
+
+    server.sql("SET lock_timeout = '5s'; CREATE TEMP TABLE payments_new (); DROP TABLE " + name);
+
+    assertThat(sql(app, "SELECT id FROM payments WHERE id = 55")).hasSize(1);
   }
 
   @Test

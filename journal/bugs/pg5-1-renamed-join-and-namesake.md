@@ -1,0 +1,35 @@
+# A renamed join kept a row's old owner, and dropping a partition's namesake locked its table
+
+## Found by
+
+An independent tester who tried to break [the fixes of nulled joins](pg4-1-nulled-joins.md) and [dropped
+partitions](pg4-2-dropped-partition-unnoted.md). Those fixes caused both.
+
+## How it showed
+
+A note was cut loose from Alice's order, its join column was renamed, and it was joined to Bob's. It stayed in her export, and
+outlasted his erasure. Dropping a temporary table with a partition's name waited for that partition's readers, and later ones queued
+behind it.
+
+## Cause
+
+A join's added column was known by the join's column names, so the renamed join got a second one and nothing cleared the first. The
+event trigger matched names without their schemas.
+
+## Fix
+
+A join that takes another's place in the file takes over its column. The event trigger compares the schema where the statement gives
+one, and passes over a name that a temporary table has.
+
+## Test
+
+`LostParentsTest.thoughItsJoinColumnHasBeenRenamed` and `droppingANamesakeWaitsForNoReaderOfThePartition`.
+
+## Cost
+
+None. By reading, a rename that also moves the join in the file's list still keeps the old owner, and a namesake that only the
+caller's `search_path` selects still takes the lock.
+
+## What failed
+
+Nothing.
