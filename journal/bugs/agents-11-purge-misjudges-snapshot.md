@@ -17,14 +17,17 @@ It went by the count of saves, which can be reset, and the count of loaded keys,
 It also goes by the time of the last save. A former replica that may load without a file looks the same whether it has one or not, and either
 guess breaks a promise. The purge then fails, and asks for the new setting `snapshot`.
 
+That time has whole seconds, so a save in the first two seconds looks like none. A reset leaves one trace, its own entry in `INFO commandstats`,
+and the purge then asks too.
+
 ## Test
 
-`PurgeTest.aSnapshotIsRewrittenThoughTheServersCountersWereReset` and `aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne`. `evenIfItWasSavedAsTheServerStarted` is expected to fail, for the case below.
+`PurgeTest.aSnapshotIsRewrittenThoughTheServersCountersWereReset` and `aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne`.
+`oneThatWasSavedAsTheServerStartedIsNotPassedOver` replaces a marked test that used made-up figures, and runs a real server.
 
 ## Cost
 
-Such a server is not purged until `snapshot` is set. The time has whole seconds, so a server whose only save came in its first two seconds, and whose
-counters were then reset, also needs the setting.
+Such a server is not purged until `snapshot` is set. That includes a server that keeps no files and whose counters someone reset.
 
 ## What failed
 

@@ -14,13 +14,14 @@ With eight shards of 40 MiB and 60 MiB free, two passed the check for room and b
 
 ## Fix
 
-A copy claims its bytes for the whole process until it ends, and the check counts the others' claims. By reading, the key-value
-engine's check has the same gap, and Lucene's merge has no check. The tester could not make either fill the disk, and nothing was
-changed there.
+A copy claims its bytes for the whole process until it ends, and the check counts the others' claims.
+
+The key-value engine's and the append log's checks had the same gap, and Lucene's merge had no check. The tester could not make those fill
+the disk. All four now claim through one class, `Room`.
 
 ## Test
 
-`CollectorTest.twoShardsDoNotCountTheSameRoom`.
+`twoShardsDoNotCountTheSameRoom` in `CollectorTest` and `CompactorTest`, and `TextIndexTest.aPurgeGivesUpWhileAnotherRewriteHasTheRoom`.
 
 ## Cost
 
@@ -28,4 +29,4 @@ A claim counts whole while its copy is being written, so a shard may be refused 
 
 ## What failed
 
-Nothing.
+The first fix covered only blobs.

@@ -59,27 +59,34 @@ final class FileRewrite implements Purger {
     if (Boolean.TRUE.equals(snapshot) || !setting("save").isEmpty() || hasSaved(state)) {
       return true;
     }
-    if (!isSet(state, "rdb_last_load_keys_loaded")) {
-      return false;
-    }
+    boolean loaded = isSet(state, "rdb_last_load_keys_loaded");
     boolean wasReplica = number(state, "second_repl_offset") != -1;
-    if (!wasReplica || setting("repl-diskless-load").equals("disabled")) {
+    if (loaded && (!wasReplica || setting("repl-diskless-load").equals("disabled"))) {
       return true;
     }
-    if (snapshot == null) {
+    if (snapshot == null && (loaded || countersWereReset())) {
       throw new IOException(
-          "The server was a replica that may load without a file, so it cannot be told whether it"
-              + " has a snapshot. Set \"snapshot\" to true or false in the store's file, and restart"
-              + " the agent");
+          (loaded
+                  ? "The server was a replica that may load without a file"
+                  : "The server's counters were reset")
+              + ", so it cannot be told whether it has a snapshot. Set \"snapshot\" to true or false"
+              + " in the store's file, and restart the agent");
     }
     return false;
+  }
+
+  /** The server counts that command after it has run. */
+  private boolean countersWereReset() throws IOException {
+    return server
+        .unguarded(redis -> redis.info("commandstats"))
+        .contains("cmdstat_config|resetstat:");
   }
 
   /**
    * CONFIG RESETSTAT zeroes the count of saves. The time of the last one stays, and is the time of
    * the start if there was none. Both times are in whole seconds.
    */
-  static boolean hasSaved(Properties state) {
+  private static boolean hasSaved(Properties state) {
     long startedAtS =
         number(state, "server_time_usec") / 1_000_000 - number(state, "uptime_in_seconds");
     return isSet(state, "rdb_saves") || number(state, "rdb_last_save_time") > startedAtS + 1;

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.contract.Residue;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
@@ -71,15 +69,22 @@ class PurgeTest extends CacheFixture {
   }
 
   @Test
-  void evenIfItWasSavedAsTheServerStarted() {
-    // What INFO says a minute after a start, a SAVE within a second of it, and CONFIG RESETSTAT.
-    Properties state = new Properties();
-    state.setProperty("server_time_usec", "1060000000");
-    state.setProperty("uptime_in_seconds", "60");
-    state.setProperty("rdb_last_save_time", "1000");
-    state.setProperty("rdb_saves", "0");
+  void oneThatWasSavedAsTheServerStartedIsNotPassedOver(@TempDir Path folder) throws Exception {
+    try (TestRedis young = new TestRedis(folder, false)) {
+      young.raw(redis -> redis.set("user:ann:iban", SECRET));
+      young.raw(Jedis::save);
+      young.raw(Jedis::configResetStat);
+      young.raw(redis -> redis.del("user:ann:iban"));
 
-    KnownBug.expectedToFail("agents-11", () -> assertThat(FileRewrite.hasSaved(state)).isTrue());
+      // On a slow machine the save comes late enough to be seen, and the purge needs no answer.
+      try (RedisStore untold = young.takeCharge()) {
+        purge(untold);
+      } catch (IOException asked) {
+        assertThat(asked).hasMessageContaining("\"snapshot\"");
+        purge(young, true);
+      }
+      assertThat(Residue.find(young.data(), SECRET, Residue.Decoder.NONE)).isEmpty();
+    }
   }
 
   @Test

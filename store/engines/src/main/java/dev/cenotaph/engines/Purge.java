@@ -9,9 +9,6 @@ import dev.cenotaph.participant.Tombstones;
  * @param checkpointOffset no change up to this one will be replayed
  */
 public record Purge(long checkpointOffset, Tombstones tombstones, Throttle throttle) {
-  /** What a rewrite leaves free on the disk, for the writes that go on meanwhile. */
-  public static final long SPARE_BYTES = 8 << 20;
-
   /** Whether a removed row stays removed, whatever is replayed. */
   public boolean isFinal(StoredRow removed) {
     return removed.offset() <= checkpointOffset

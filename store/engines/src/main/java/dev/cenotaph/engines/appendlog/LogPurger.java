@@ -3,6 +3,7 @@ package dev.cenotaph.engines.appendlog;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.StoredRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
 final class LogPurger {
   private static final int SMALL_BYTES = 1 << 20;
   private static final int RECORDS_PER_REST = 1024;
+  private static final String PURPOSE = "rewrite a segment of the append log";
 
   /** More than a sealed segment's indexes take. */
   private static final int INDEX_BYTES_PER_ROW = 64;
@@ -26,14 +28,14 @@ final class LogPurger {
   private final SegmentFolder segments;
   private final LogSweeper sweeper;
   private final Purge purge;
-  private final LongSupplier freeBytes;
+  private final Room room;
   private final ByteBuffer unwritten = ByteBuffer.allocate(2 * RecordReader.MAX_BYTES);
 
   LogPurger(SegmentFolder segments, LogSweeper sweeper, Purge purge, LongSupplier freeBytes) {
     this.segments = segments;
     this.sweeper = sweeper;
     this.purge = purge;
-    this.freeBytes = freeBytes;
+    room = new Room(freeBytes);
   }
 
   void run() throws IOException {
@@ -75,8 +77,7 @@ final class LogPurger {
       for (Segment source : sources) {
         dropped.add(copyKept(source, copy));
       }
-      checkRoom((long) Place.ordinal(copy.end()) * INDEX_BYTES_PER_ROW);
-      copy.seal();
+      room.use((long) Place.ordinal(copy.end()) * INDEX_BYTES_PER_ROW, PURPOSE, copy::seal);
       purge.throttle().rest();
     } catch (IOException | RuntimeException e) {
       copy.discard();
@@ -122,15 +123,7 @@ final class LogPurger {
   }
 
   private void write(Segment copy) throws IOException {
-    checkRoom(unwritten.position());
-    copy.write(unwritten);
-  }
-
-  /** A copy that filled the disk would fail the store's next write, and so end the node. */
-  private void checkRoom(long bytes) throws IOException {
-    if (freeBytes.getAsLong() < bytes + Purge.SPARE_BYTES) {
-      throw new IOException("No space left to rewrite a segment of the append log");
-    }
+    room.use(unwritten.position(), PURPOSE, () -> copy.write(unwritten));
   }
 
   /** Applies to the copy the sweeps and deletes that happened while it was being made. */

@@ -3,7 +3,7 @@ package dev.cenotaph.engines.blob;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.cenotaph.engines.Page;
-import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.blob.IndexedPacks.Move;
@@ -11,14 +11,12 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -34,9 +32,6 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
   private static final int MOVES_PER_PACK = 65_536;
   private static final int MOVES_PER_TURN = 256;
   private static final int COPIES_PER_REST = 64;
-
-  /** What the copies under way may yet write. A node's shards share its disk. */
-  private static final AtomicLong CLAIMED_BYTES = new AtomicLong();
 
   private interface Visitor {
     void visit(StoredRow row, Extent extent) throws IOException;
@@ -66,12 +61,9 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
         });
     if (!Collections.disjoint(doomed, census.usedBytes().keySet())) {
       Map<Long, Long> emptied = Maps.filterKeys(sizes, doomed::contains);
-      long bytes = claimRoom(Maps.filterKeys(census.usedBytes(), doomed::contains).values());
-      try {
-        copyOut(emptied, throttle);
-      } finally {
-        CLAIMED_BYTES.addAndGet(-bytes);
-      }
+      long bytes =
+          doomed.stream().mapToLong(pack -> census.usedBytes().getOrDefault(pack, 0L)).sum();
+      new Room(freeBytes).use(bytes, "move blobs", () -> copyOut(emptied, throttle));
       if (!census(emptied, throttle).usedBytes().isEmpty()) {
         throw new IOException("A blob cannot be moved, because no look-up finds its row");
       }
@@ -82,20 +74,6 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
       packs.delete(doomed, throttle);
     }
     return census.rows();
-  }
-
-  /** A copy that filled the disk would fail the store's next write, and so end the node. */
-  private long claimRoom(Collection<Long> sizes) throws IOException {
-    long bytes = sizes.stream().mapToLong(Long::longValue).sum();
-    synchronized (CLAIMED_BYTES) {
-      // Read first, since a copy that ends meanwhile has used its claim.
-      long claimed = CLAIMED_BYTES.get();
-      if (freeBytes.getAsLong() < claimed + bytes + Purge.SPARE_BYTES) {
-        throw new IOException("No space left to move %d MiB of blobs".formatted(bytes >> 20));
-      }
-      CLAIMED_BYTES.addAndGet(bytes);
-    }
-    return bytes;
   }
 
   private Census census(Map<Long, Long> sizes, Throttle throttle) throws IOException {

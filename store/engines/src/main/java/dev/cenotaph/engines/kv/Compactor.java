@@ -4,7 +4,7 @@ import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTI
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED;
 
-import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
@@ -41,7 +41,7 @@ final class Compactor extends AbstractEventListener {
     final Table table;
     final CompactRangeOptions options;
     final Throttle throttle;
-    final LongSupplier freeBytes;
+    final Room room;
     final AtomicLong unwrittenBytes;
     volatile boolean lacksRoom;
 
@@ -49,13 +49,12 @@ final class Compactor extends AbstractEventListener {
       this.table = table;
       this.options = options;
       this.throttle = throttle;
-      this.freeBytes = freeBytes;
+      room = new Room(freeBytes);
       unwrittenBytes = new AtomicLong(table.fileBytes());
     }
 
     void cancelUnlessAFileFits() {
-      long next = Math.min(unwrittenBytes.get(), LARGEST_FILE_BYTES);
-      if (freeBytes.getAsLong() < next + Purge.SPARE_BYTES) {
+      if (!room.claim(Math.min(unwrittenBytes.get(), LARGEST_FILE_BYTES))) {
         lacksRoom = true;
         options.setCanceled(true);
       }
@@ -90,8 +89,7 @@ final class Compactor extends AbstractEventListener {
         table.compact(options);
       } catch (RocksDBException e) {
         if (current.lacksRoom) {
-          throw new IOException(
-              "No space left to rewrite a table of %d MiB".formatted(table.fileBytes() >> 20), e);
+          throw Room.lacking(table.fileBytes(), "rewrite a table");
         }
         if (options.canceled()) {
           throw new CancellationException("The purge was stopped");
@@ -99,6 +97,7 @@ final class Compactor extends AbstractEventListener {
         throw e;
       } finally {
         job = null;
+        current.room.release();
         pace.allowRewrite(0);
         resumeMerges(table);
       }
@@ -137,6 +136,7 @@ final class Compactor extends AbstractEventListener {
   public void onTableFileCreated(TableFileCreationInfo file) {
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
+      current.room.release();
       current.unwrittenBytes.addAndGet(-file.getFileSize());
       current.throttle.wrote(file.getFileSize());
     }

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.search;
 import static java.util.stream.Collectors.toSet;
 
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -30,16 +31,22 @@ final class Expunger extends FilterMergePolicy {
   }
 
   /** The writer must have this as its merge policy. */
-  void purge(LuceneIndex index, IndexWriter writer, Purge purge) throws IOException {
+  void purge(LuceneIndex index, IndexWriter writer, Purge purge, Room room) throws IOException {
     SegmentInfos saved = save(index, writer);
     firstCleanNumber = saved.counter;
     while (true) {
-      long dirty = saved.asList().stream().filter(s -> isOld(s) && s.hasDeletions()).count();
-      if (dirty == 0 && !hasOldFilesBesides(saved, writer)) {
+      List<SegmentCommitInfo> dirty =
+          saved.asList().stream().filter(s -> isOld(s) && s.hasDeletions()).toList();
+      if (dirty.isEmpty() && !hasOldFilesBesides(saved, writer)) {
         return;
       }
-      for (int i = 0; i < dirty; i++) {
-        writer.forceMergeDeletes(true);
+      long largest = 0;
+      for (SegmentCommitInfo segment : dirty) {
+        largest = Math.max(largest, segment.sizeInBytes());
+      }
+      for (int i = 0; i < dirty.size(); i++) {
+        room.use(
+            largest, "rewrite a segment of the text index", () -> writer.forceMergeDeletes(true));
         purge.throttle().rest();
       }
       purge.throttle().pause();

@@ -2,6 +2,7 @@ package dev.cenotaph.engines.search;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
@@ -127,7 +128,7 @@ final class LuceneIndex implements Closeable {
   }
 
   void purge(Purge purge) throws IOException {
-    expunger.purge(this, writer, purge);
+    expunger.purge(this, writer, purge, new Room(folder.toFile()::getUsableSpace));
     DurableFiles.sync(folder);
   }
 

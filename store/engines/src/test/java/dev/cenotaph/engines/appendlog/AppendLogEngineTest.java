@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
@@ -69,7 +70,7 @@ class AppendLogEngineTest extends RowEngineContract {
 
   @Test
   void aPurgeGivesUpBeforeItFillsTheDisk() throws IOException {
-    var freeBytes = new AtomicLong(Purge.SPARE_BYTES + 10_000);
+    var freeBytes = new AtomicLong(Room.SPARE_BYTES + 10_000);
     var purge = new Purge(2, tombstones(Map.of("ann", 2L)), Throttle.NONE);
     try (RowEngine log = new AppendLogEngine(root, 40, freeBytes::get)) {
       log.apply(List.of(put(1, "ann", 1, "k", "hers"), put(2, "bob", 1, "k", "x".repeat(20_000))));

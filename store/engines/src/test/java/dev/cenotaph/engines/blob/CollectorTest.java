@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CollectorTest {
   @Test
   void aPurgeMovesNoBlobUnlessAllOfThemFit(@TempDir Path folder) throws IOException {
-    var freeBytes = new AtomicLong(Purge.SPARE_BYTES);
+    var freeBytes = new AtomicLong(Room.SPARE_BYTES);
     var purge = new Purge(2, tombstones(Map.of("ann", 2L)), Throttle.NONE);
     try (var engine = new BlobEngine(folder, freeBytes::get)) {
       engine.apply(List.of(put(1, "ann", 1, "key", "hers"), put(2, "bob", 1, "key", "his")));
@@ -40,7 +41,7 @@ class CollectorTest {
 
   @Test
   void twoShardsDoNotCountTheSameRoom(@TempDir Path folder) throws IOException {
-    LongSupplier roomForOne = () -> Purge.SPARE_BYTES + 150_000;
+    LongSupplier roomForOne = () -> Room.SPARE_BYTES + 150_000;
     var erased = tombstones(Map.of("ann", 2L));
     List<IOException> refusals = new ArrayList<>();
     try (var first = withWaste(new BlobEngine(folder.resolve("a"), roomForOne));

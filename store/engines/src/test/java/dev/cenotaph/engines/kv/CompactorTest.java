@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,5 +52,24 @@ class CompactorTest {
           return true;
         });
     rocks.flush();
+  }
+
+  @Test
+  void twoShardsDoNotCountTheSameRoom(@TempDir Path folder) throws IOException {
+    var purge = new Purge(0, tombstones(Map.of()), Throttle.NONE);
+    try (Rocks rocks = new Rocks(folder, List.of(ROWS))) {
+      addAndFlush(rocks);
+      addAndFlush(rocks);
+
+      new Room(() -> 16 << 20)
+          .use(
+              7 << 20,
+              "purge another shard",
+              () ->
+                  assertThatThrownBy(() -> rocks.purge(purge, () -> 16 << 20))
+                      .hasMessageContaining("No space left"));
+
+      rocks.purge(purge, () -> 16 << 20);
+    }
   }
 }

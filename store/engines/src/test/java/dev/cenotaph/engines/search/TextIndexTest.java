@@ -3,16 +3,22 @@ package dev.cenotaph.engines.search;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.tombstones;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.management.ThreadMXBean;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
+import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -137,6 +143,28 @@ class TextIndexTest {
       long before = thread.getCurrentThreadAllocatedBytes();
       assertThat(index.search("0", 10, SHOW_ALL)).containsExactly(row);
       assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(5_000_000);
+    }
+  }
+
+  @Test
+  void aPurgeGivesUpWhileAnotherRewriteHasTheRoom() throws IOException {
+    var purge = new Purge(2, tombstones(Map.of("ann", 2L)), Throttle.NONE);
+    Room another = new Room(() -> Long.MAX_VALUE);
+    try (TextIndex index = new TextIndex(folder)) {
+      index.apply(List.of(put(1, "ann", 1, "k", "hers"), put(2, "bob", 1, "k", "his")));
+      index.commit();
+      index.sweep(everyRowOf("ann"));
+
+      another.use(
+          Long.MAX_VALUE / 2,
+          "fill the disk",
+          () ->
+              assertThatIOException()
+                  .isThrownBy(() -> index.purge(purge))
+                  .withMessageContaining("No space left"));
+
+      index.purge(purge);
+      assertThat(index.search("his", 10, SHOW_ALL)).hasSize(1);
     }
   }
 }
