@@ -24,8 +24,8 @@ The three tests of `DamagedSourceTest` that send a replica a damaged backup, wit
 
 ## Cost
 
-Such a replica falls behind until someone acts. It fetches the backup again after 5 s, doubling to 5 minutes. One of three copies is still rebuilt from
-a damaged backup with its own data set aside, since it must rejoin by itself.
+Such a replica falls behind until someone acts. It fetches the backup again after 5 s, doubling to 5 minutes. One of three copies must rejoin by itself, and has
+[a rule of its own](damage-spread-by-a-rebuild.md).
 
 ## What failed
 

@@ -95,6 +95,41 @@ class ReseedTest {
   }
 
   @Test
+  void aPrimaryWithDamagedRowsLetsTheThirdCopyRebuildAnother() throws Exception {
+    TestNode empty = rebuildBesideDamage(false);
+
+    shard.handTo(empty);
+    assertThat(empty.keysOf("old")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
+  void aCopyIsRebuiltThoughBothOthersAreDamaged() throws Exception {
+    TestNode empty = rebuildBesideDamage(true);
+
+    shard.primary().put("new", 0, 2);
+    empty.awaitCaughtUpWith(shard.primary());
+    assertThat(empty.count("new")).isEqualTo(2);
+  }
+
+  private TestNode rebuildBesideDamage(boolean inBoth) throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.BLOB, EAGER_TRIMMING);
+    TestNode primary = shard.primary();
+    TestNode empty = shard.followers().get(0);
+    TestNode third = shard.followers().get(1);
+    primary.put("old", 0, 5);
+    third.awaitCaughtUpWith(primary);
+    empty.loseDisk();
+    writeUntilTrimmed();
+    third.store().backup().get();
+    for (TestNode rotten : inBoth ? List.of(primary, third) : List.of(primary)) {
+      TestNode.damage(rotten.layout().data(), "0000300003");
+    }
+    shard.start(empty);
+    shard.awaitInSync(3);
+    return empty;
+  }
+
+  @Test
   void aLargeBlobArrivesThoughThePrimaryGoesAndTheCopyCrashesMeanwhile() throws Exception {
     shard = new ThreeCopies(dir, StoreKind.BLOB, EAGER_TRIMMING);
     TestNode first = shard.primary();

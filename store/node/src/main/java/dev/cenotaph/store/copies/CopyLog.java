@@ -304,6 +304,17 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     }
   }
 
+  /** Asks a follower to take over, if this copy leads and one is fit to. */
+  public void giveWay(String why) {
+    loop.execute(
+        () -> {
+          LeaderTerm term = role == null ? null : role.serving();
+          if (term != null) {
+            term.giveWay(why);
+          }
+        });
+  }
+
   /** Has this copy take over as soon as another answers, though writes may be missing. */
   public void acceptLoss() {
     loop.execute(

@@ -173,6 +173,13 @@ final class LeaderTerm {
     }
   }
 
+  void giveWay(String why) {
+    String successor = leader == null ? null : leader.successor(copy.state(), 0);
+    if (successor != null) {
+      handOver(new Fitness.HandOver(successor, why));
+    }
+  }
+
   private void handOver(Fitness.HandOver handOver) {
     if (!handOver.equals(lastHandOver)) {
       lastHandOver = handOver;

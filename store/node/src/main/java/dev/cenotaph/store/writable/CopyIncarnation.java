@@ -65,6 +65,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final Map<GroupCommit, Repeats> repeats = new MapMaker().weakKeys().makeMap();
   private final GrpcCopyLink link;
   private final Reseed reseed;
+  private final SeedCheck seedCheck;
   private volatile boolean obsolete;
 
   CopyIncarnation(CopyContext context) throws IOException {
@@ -80,6 +81,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     store = new StoreIncarnation(context, new CopyFiles(context, log));
     link = new GrpcCopyLink(context, network, log::disconnected);
     reseed = new Reseed(context);
+    seedCheck = new SeedCheck(context, store, log);
     shard =
         new CheckedShard(
             store.fencing().shard(),
@@ -124,6 +126,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   private CompletableFuture<Void> apply(List<Change> changes, long through) {
     return store.applier().apply(changes, through);
+  }
+
+  SeedCheck seedCheck() {
+    return seedCheck;
   }
 
   StoreIncarnation store() {

@@ -62,6 +62,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     out.start(
         () -> {
           try {
+            if (toCopy) {
+              primary.seedCheck().giveWayIfDamaged();
+            }
             // A copy gets a new one, which leaves it the least log to catch up on.
             if (toCopy || !canSeed(context, primary, marker(from))) {
               backUp(context, primary, toCopy);
