@@ -125,8 +125,7 @@ final class ErasureRoutes {
     if (request.generation() != null) {
       throw new Problem(409, HoldBook.TOO_LATE_TO_CANCEL).with("reason", "erased");
     }
-    Control.Builder cancel =
-        Control.newBuilder().setCancel(ErasureView.requestNumber(request.id()));
+    Control.Builder cancel = Control.newBuilder().setCancel(HoldBook.requestNumber(request.id()));
     try {
       Calls.await(
           controls

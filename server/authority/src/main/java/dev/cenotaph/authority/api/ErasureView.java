@@ -101,7 +101,7 @@ record ErasureView(
       return find(view, Long.parseLong(id));
     }
     HoldBook book = view.controls().holds();
-    return book.request(requestNumber(id))
+    return book.request(HoldBook.requestNumber(id))
         .flatMap(
             request ->
                 request.getErasureId() == 0
@@ -121,10 +121,6 @@ record ErasureView(
   /** Whether a store was still awaited at the due date, though none has been at some time since. */
   static boolean late(Catalog catalog, Entry entry) {
     return catalog.settledAtMs(entry) > RequestTerms.dueAtMs(entry.intent());
-  }
-
-  static long requestNumber(String requestId) {
-    return Long.parseLong(requestId.substring(1));
   }
 
   private static Optional<ErasureView> find(View view, long id) {

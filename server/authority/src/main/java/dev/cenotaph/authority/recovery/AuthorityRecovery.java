@@ -107,7 +107,7 @@ public final class AuthorityRecovery implements Closeable {
             order.ruling,
             images::addEmpty);
     SurvivingTokens survivingTokens =
-        new SurvivingTokens(config, rebuild.standing(), survey.stores());
+        new SurvivingTokens(config, rebuild.withTails(), survey.stores());
     List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
     SurvivingLayout layout =
         new SurvivingLayout(

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.recovery;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -38,9 +38,12 @@ final class Doubts {
     this.notes = notes;
   }
 
-  /** Doubts a disk's erasures beyond a position, and gives the position of the first spared one. */
-  OptionalLong tail(Image disk, long committed) {
-    OptionalLong first = OptionalLong.empty();
+  /**
+   * Doubts a disk's erasures and reopenings beyond a position. Gives the position of the first
+   * spared erasure, or else one that no log reaches.
+   */
+  long tail(Image disk, long committed) {
+    long first = Long.MAX_VALUE;
     for (Act act : disk.view().acts(committed, disk.length() - committed)) {
       String why =
           "%s has %s's %s of %s from %s, which Raft may have discarded"
@@ -50,39 +53,39 @@ final class Doubts {
                   Generations.isTombstone(act.generation()) ? "erasure" : "reopening",
                   act.subject(),
                   Instant.ofEpochMilli(act.atMs()));
+      if (!disk.view().controls().holds().holdsOf(act.subject()).isEmpty()) {
+        why += " (they have been under a legal hold)";
+      }
       if (!Generations.isTombstone(act.generation())) {
         reopenings.add(new Reopening(act, why));
       } else if (spares(act.subject(), disk.intents(act.position() - 1, 1).get(0), why)) {
         sparedFrom.merge(act.subject(), act.generation() - 1, Math::min);
-        first = first.isPresent() ? first : OptionalLong.of(act.position());
+        first = Math.min(first, act.position());
       }
     }
     return first;
   }
 
   /**
-   * Erases again each subject who is live only by a disk's tail, unless the operator spares them.
+   * By subject, the erasures to repeat because only a disk's tail has undone them, and the operator
+   * has not spared the subject.
    */
-  void judgeReopenings(Image state, HoldMerge holds, Map<String, Intent> deferred) {
+  Map<String, Intent> reopenedInDoubt(Image state) {
+    Map<String, Intent> again = new LinkedHashMap<>();
     for (Reopening each : reopenings) {
       String subject = each.act.subject();
       List<Act> history = state.view().history(subject);
-      Act last = history.isEmpty() ? null : history.get(history.size() - 1);
-      if (last == null
-          || last.generation() != each.act.generation()
-          || last.atMs() != each.act.atMs()) {
-        continue;
-      }
-      Intent erasure = state.intents(history.get(history.size() - 2).position() - 1, 1).get(0);
-      if (spares(subject, erasure, each.why)) {
-        continue;
-      }
-      if (holds.protects(subject, last.generation())) {
-        deferred.putIfAbsent(subject, erasure);
-      } else {
-        Merge.erase(state, subject, erasure);
+      Act last = Iterables.getLast(history, null);
+      if (last != null
+          && last.generation() == each.act.generation()
+          && last.atMs() == each.act.atMs()) {
+        Intent erasure = state.intents(history.get(history.size() - 2).position() - 1, 1).get(0);
+        if (!spares(subject, erasure, each.why)) {
+          again.put(subject, erasure);
+        }
       }
     }
+    return again;
   }
 
   /** Doubts an erasure that another history's reopening may have followed. */

@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Machine;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
-/** Gives a machine a log's commands up to a count, and reports each one's number, from 1. */
+/** Gives a machine a log's commands up to a count, and reports each with its number, from 1. */
 final class FirstCommands implements Machine {
   private final Machine machine;
   private final long most;
-  private final LongConsumer applied;
+  private final ObjLongConsumer<ByteString> applied;
   private long count;
 
-  FirstCommands(Machine machine, long most, LongConsumer applied) {
+  FirstCommands(Machine machine, long most, ObjLongConsumer<ByteString> applied) {
     this.machine = machine;
     this.most = most;
     this.applied = applied;
@@ -25,7 +25,7 @@ final class FirstCommands implements Machine {
       return ByteString.EMPTY;
     }
     ByteString answer = machine.apply(index, command);
-    applied.accept(++count);
+    applied.accept(command, ++count);
     return answer;
   }
 

@@ -4,7 +4,9 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.audit.Action;
+import dev.cenotaph.authority.recovery.Steps.Step;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ControlView;
@@ -51,12 +53,32 @@ record Histories(
     return !image.isBackup() && !image.fenceEnd().equals(LogPosition.NONE);
   }
 
-  /** How much of a disk's fence log is known to have been committed. */
+  /**
+   * The last of a disk's steps that is known to have been committed, as all before it then were.
+   */
+  Step lastCommitted(Image disk) {
+    long marked =
+        witnessed.stream()
+            .filter(mark -> applied(disk, mark))
+            .mapToLong(Mark::getNumber)
+            .reduce(disk.steps().committedMark(), Math::max);
+    return Lists.reverse(disk.steps().all()).stream()
+        .filter(
+            step ->
+                step.command() == 0
+                    || (step.mark().getId() != 0 && step.mark().getNumber() <= marked)
+                    || images.stream().anyMatch(image -> applied(image.committed(), step.mark()))
+                    || (!step.events().isEmpty() && audited(disk.view(), step.events().last())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * How much of a disk's fence log is known to have been committed. That says nothing of its other
+   * commands, since a later leader may have made the same fences without them.
+   */
   long committedThrough(Image disk, List<? extends Mirrored> mirrors) {
-    if (witnessed.stream().anyMatch(mark -> isLast(disk, mark))) {
-      return disk.length();
-    }
-    long known = disk.committed().position();
+    long known = lastCommitted(disk).length();
     for (Chain store : stores) {
       known = Math.max(known, store.sharedWith(disk));
     }
@@ -78,11 +100,6 @@ record Histories(
       }
     }
     return known;
-  }
-
-  private static boolean isLast(Image disk, Mark mark) {
-    return applied(disk, mark)
-        && mark.getNumber() == disk.view().controls().saved().getMark().getNumber();
   }
 
   /** The latest first, without those that end in entries which Raft discarded. */
@@ -155,6 +172,7 @@ record Histories(
   boolean mayBeBehind(Image image) {
     List<Mark> marks = witnessed.stream().filter(mark -> mark.getNumber() != 0).toList();
     return image.isBackup()
+        || !image.isWhole()
         || marks.isEmpty()
         || !marks.stream().allMatch(image.view().controls()::applied);
   }
@@ -179,20 +197,28 @@ record Histories(
         || auditedBeyond(image.view(), other.view());
   }
 
-  /** An operator's change is audited after it is committed, and before it is acknowledged. */
   private boolean auditedBeyond(View view, View other) {
     for (long n = view.controls().saved().getEvents(); !sameEvent(view, other, n); n--) {
-      Action action = Action.of(event(view, n).get(0));
-      if (n <= view.controls().saved().getAudited()
-          || images.stream().anyMatch(image -> image.trail().notes().has(action))) {
+      if (audited(view, n)) {
         return true;
       }
     }
     return false;
   }
 
+  /** An operator's change is audited after it is committed, and before it is acknowledged. */
+  private boolean audited(View view, long number) {
+    Action action = Action.of(event(view, number).get(0));
+    return number <= view.controls().saved().getAudited()
+        || images.stream().anyMatch(image -> image.trail().notes().has(action));
+  }
+
   private static boolean applied(Image image, Mark mark) {
-    return mark.getId() != 0 && image.view().controls().applied(mark);
+    return applied(image.view(), mark);
+  }
+
+  private static boolean applied(View view, Mark mark) {
+    return mark.getId() != 0 && view.controls().applied(mark);
   }
 
   private static boolean sameEvent(View one, View other, long number) {

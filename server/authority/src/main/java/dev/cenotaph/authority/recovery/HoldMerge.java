@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -46,25 +47,49 @@ final class HoldMerge {
 
   private final Image state;
   private final List<Image> others;
+  private final List<Tail> tails;
   private final Doubts doubts;
   private final List<String> notes;
   private final ListMultimap<String, Found<Hold>> inForce = ArrayListMultimap.create();
   private final ListMultimap<String, HeldRequest> cancelled = ArrayListMultimap.create();
   private final ListMultimap<String, Found<HeldRequest>> waiting = LinkedListMultimap.create();
   private final Set<Identity> carriedOut = new HashSet<>();
+  private final Set<String> requestInDoubt = new TreeSet<>();
 
   /**
    * Reads the images, none of which may have been changed yet.
    *
    * @param notes is given a line for each thing that the operator should check
    */
-  HoldMerge(Image state, List<Image> others, Doubts doubts, List<String> notes) {
+  HoldMerge(Image state, List<Image> others, List<Tail> tails, Doubts doubts, List<String> notes) {
     this.doubts = doubts;
     this.state = state;
     this.others = others;
+    this.tails = tails;
     this.notes = notes;
     read(state);
     others.forEach(this::read);
+    tails.forEach(this::read);
+  }
+
+  /** Nothing that it ended has ended, unless an erasure of its own is seen to stand. */
+  private void read(Tail tail) {
+    HoldBook book = book(tail.disk());
+    for (Tail.Entry placed : tail.entries("hold_placed")) {
+      long number = Long.parseLong(placed.event().getDetailsOrThrow("hold_id"));
+      Hold hold = HoldBook.inForce(book.hold(number).orElseThrow());
+      inForce.put(hold.getSubject(), new Found<>(hold, placed.generation(), tail.disk()));
+    }
+    for (Tail.Entry saved : tail.entries("erasure_held")) {
+      long number = HoldBook.requestNumber(saved.event().getDetailsOrThrow("request_id"));
+      HeldRequest request = HoldBook.waiting(book.request(number).orElseThrow());
+      waiting.put(request.getSubject(), new Found<>(request, saved.generation(), tail.disk()));
+      requestInDoubt.add(request.getSubject());
+    }
+    tail.entries("erasure_cancelled").forEach(e -> requestInDoubt.add(e.event().getSubject()));
+    requests(tail.disk())
+        .filter(request -> request.getErasureId() != 0)
+        .forEach(request -> carriedOut.add(Identity.of(request)));
   }
 
   private void read(Image image) {
@@ -92,10 +117,24 @@ final class HoldMerge {
     return !Generations.isTombstone(generation)
         && (doubts.protects(subject, generation)
             || inForce.get(subject).stream()
+                .filter(hold -> !erasedInItsTail(hold))
                 .anyMatch(
                     hold ->
                         hold.generation == generation
                             || (hold.generation < generation && endedIn(hold).isEmpty())));
+  }
+
+  boolean protects(String subject) {
+    return protects(subject, generation(state.view(), subject));
+  }
+
+  /** Such an erasure is known to be committed, or the operator has ruled on it. */
+  private boolean erasedInItsTail(Found<Hold> hold) {
+    return tails.stream()
+        .map(Tail::disk)
+        .filter(disk -> disk.name().equals(hold.in.name()))
+        .anyMatch(
+            disk -> tombstone(disk.view(), hold.record.getSubject(), hold.generation).isPresent());
   }
 
   boolean inForceIn(Image image, String subject) {
@@ -125,9 +164,13 @@ final class HoldMerge {
   }
 
   private Optional<String> endedIn(Found<Hold> hold) {
-    return Stream.concat(others.stream(), Stream.of(state))
-        .filter(image -> !image.equals(hold.in) && hasEnded(image, hold.record))
-        .map(Image::name)
+    return Stream.concat(
+            Stream.concat(others.stream(), Stream.of(state))
+                .filter(image -> !image.equals(hold.in) && hasEnded(image, hold.record))
+                .map(Image::name),
+            tails.stream()
+                .filter(tail -> hasEnded(tail.disk(), hold.record))
+                .map(tail -> "a command that Raft may have discarded"))
         .findFirst();
   }
 
@@ -159,6 +202,7 @@ final class HoldMerge {
   void salvage() {
     // Both are judged before either is applied.
     List.of(salvageHolds(), salvageRequests()).forEach(state::salvage);
+    requestInDoubt.stream().filter(this::waits).forEach(this::holdInDoubt);
   }
 
   /** Has an erasure that a hold kept out of the log wait for that hold. */
@@ -179,9 +223,17 @@ final class HoldMerge {
 
   /** Holds a subject whom the operator has spared, so that the request is not lost. */
   void spare(String subject, Intent asked) {
+    holdInDoubt(subject);
+    defer(subject, asked);
+  }
+
+  private void holdInDoubt(String subject) {
     String reason =
         "A recovery spared %s from an erasure that was in doubt. Lift this hold to erase them, or cancel the request first."
             .formatted(subject);
+    if (book(state).activeOn(subject).stream().anyMatch(hold -> hold.getReason().equals(reason))) {
+      return;
+    }
     state.salvage(
         Salvage.newBuilder()
             .addHolds(
@@ -191,7 +243,6 @@ final class HoldMerge {
                     .setPlacedBy("recovery")
                     .setPlacedAtMs(System.currentTimeMillis())));
     notes.add(reason);
-    defer(subject, asked);
   }
 
   private Salvage.Builder salvageHolds() {

@@ -36,8 +36,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +54,8 @@ final class Image implements Chain, Closeable {
   private @Nullable Replay fenceGroup;
   private @Nullable Replay auditGroup;
   private @Nullable Image shortened;
-
-  /** By the fence log's length: the first command after the snapshot that left it so. */
-  private final NavigableMap<Long, Long> reachedBy = new TreeMap<>();
+  private @Nullable Steps steps;
+  private boolean whole;
 
   /** The first of its own fences that has been given a requester since it was loaded. */
   private long firstRenamed = Long.MAX_VALUE;
@@ -88,11 +85,10 @@ final class Image implements Chain, Closeable {
   }
 
   /**
-   * The same source as it was before the command that made a fence, which its snapshot must lack.
-   * It is closed with this one. Call it once at most.
+   * The same source as it was before one of its {@link Steps}. It is closed with this one. Call it
+   * once at most.
    */
-  Image before(long position) {
-    long command = requireNonNull(reachedBy.ceilingEntry(position)).getValue();
+  Image before(long command) {
     Image image = new Image(name, work.resolve("shortened"), clusterId);
     shortened = image;
     Io.run(() -> image.load(requireNonNull(fenceGroup), requireNonNull(auditGroup), command - 1));
@@ -102,9 +98,17 @@ final class Image implements Chain, Closeable {
   private void load(Replay fenceGroup, Replay auditGroup, long commands) throws IOException {
     this.fenceGroup = fenceGroup;
     this.auditGroup = auditGroup;
+    whole = commands == Long.MAX_VALUE;
     Machine first =
-        new FirstCommands(fences, commands, command -> reachedBy.putIfAbsent(length(), command));
-    fenceEnd = fenceGroup.into(first, () -> committed = view());
+        new FirstCommands(
+            fences, commands, (command, number) -> steps().applied(number, command, view()));
+    fenceEnd =
+        fenceGroup.into(
+            first,
+            () -> {
+              committed = view();
+              steps = new Steps(committed);
+            });
     auditEnd = auditGroup.into(audit, () -> {});
     loaded = view();
   }
@@ -116,6 +120,15 @@ final class Image implements Chain, Closeable {
   /** The state in its snapshot. Only the entries after that can have been discarded. */
   View committed() {
     return requireNonNull(committed);
+  }
+
+  Steps steps() {
+    return requireNonNull(steps);
+  }
+
+  /** False if it was made by {@link #before}. */
+  boolean isWhole() {
+    return whole;
   }
 
   /** The state before anything was merged into it. */

@@ -68,10 +68,11 @@ final class Merge {
     }
   }
 
-  /** Fills in the requesters that the image lacks, from a copy that it continues. */
+  /** Fills in the requesters that the image lacks, as far as another has the same fences. */
   static void takeRequesters(Image image, Image other) {
-    for (long after = 0; after < other.length() && !other.equals(image); after += Chain.PAGE) {
-      int count = (int) Math.min(Chain.PAGE, other.length() - after);
+    long shared = other.equals(image) ? 0 : image.sharedWith(other);
+    for (long after = 0; after < shared; after += Chain.PAGE) {
+      int count = (int) Math.min(Chain.PAGE, shared - after);
       name(image, after, other.intents(after, count));
     }
   }

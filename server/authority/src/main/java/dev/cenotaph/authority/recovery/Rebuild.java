@@ -15,12 +15,10 @@ import dev.cenotaph.authority.state.v1.WriteOff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -37,8 +35,13 @@ final class Rebuild {
   private final Doubts doubts;
   private final List<? extends Mirrored> mirrors;
 
-  /** Disks that end in a spared erasure. Each is followed only as far as a shorter image goes. */
-  private final Set<Chain> cutShort = new HashSet<>();
+  private final List<Tail> tails = new ArrayList<>();
+
+  /** The disks that have those. Each is followed only as far as a shorter image goes. */
+  private final List<Image> cutShort;
+
+  /** By subject: the erasures that a hold keeps out of the log. */
+  private final Map<String, Intent> deferred = new LinkedHashMap<>();
 
   private final Image state;
 
@@ -55,16 +58,14 @@ final class Rebuild {
     this.mirrors = mirrors;
     this.overruled = overruled;
     doubts = new Doubts(ruling, notes);
-    List<Image> shortened = new ArrayList<>();
     for (Image disk : found.unvouched()) {
-      OptionalLong spared = doubts.tail(disk, found.committedThrough(disk, mirrors));
-      if (spared.isPresent() && followed(disk)) {
-        cutShort.add(disk);
-        shortened.add(disk.before(spared.getAsLong()));
-      }
+      long firstSpared = doubts.tail(disk, found.committedThrough(disk, mirrors));
+      Tail.of(disk, found.lastCommitted(disk), firstSpared).ifPresent(tails::add);
     }
-    histories = found.with(shortened);
-    standing = histories.standing();
+    tails.forEach(tail -> notes.addAll(tail.notes()));
+    cutShort = tails.stream().map(Tail::disk).toList();
+    histories = found.with(tails.stream().map(Tail::without).toList());
+    standing = histories.standing().stream().filter(image -> !cutShort.contains(image)).toList();
     List<Image> latest = new ArrayList<>();
     for (Image image : standing) {
       if (latest.stream().noneMatch(later -> supersedes(later, image))) {
@@ -86,7 +87,7 @@ final class Rebuild {
             .orElse(newest);
     forks = latest.stream().filter(image -> !image.equals(state)).toList();
     histories.images().stream()
-        .filter(image -> !standing.contains(image))
+        .filter(image -> !standing.contains(image) && !cutShort.contains(image))
         .forEach(
             image ->
                 notes.add(
@@ -103,6 +104,11 @@ final class Rebuild {
     return standing;
   }
 
+  /** The same, and then the disks whose tails are left out. */
+  List<Image> withTails() {
+    return ImmutableList.copyOf(Iterables.concat(standing, cutShort));
+  }
+
   /** What the operator should check, a line each. */
   List<String> notes() {
     return notes;
@@ -111,25 +117,24 @@ final class Rebuild {
   /** Merges the fences and holds, begins the new era, and gives the longest fence log. */
   Chain merge(Recover.Builder recover, String by) {
     List<Chain> copies =
-        ImmutableList.copyOf(Iterables.concat(List.of(state), standing, histories.stores()));
+        ImmutableList.copyOf(Iterables.concat(List.of(state), withTails(), histories.stores()));
     Chain longest = Merge.longest(copies.stream().filter(this::followed).distinct().toList());
     List<Image> followed = standing.stream().filter(this::followed).toList();
-    HoldMerge holds = new HoldMerge(state, forks, doubts, notes);
+    HoldMerge holds = new HoldMerge(state, forks, tails, doubts, notes);
     long delivered =
         histories.stores().stream().filter(this::followed).mapToLong(Chain::length).max().orElse(0);
     RecoveryRefusedException.throwIfAny(holds.disputes(followed, delivered));
 
     LateReopenings late = new LateReopenings(state, histories);
     Merge.extend(state, longest);
-    followed.forEach(image -> Merge.takeRequesters(state, image));
+    Iterables.concat(followed, cutShort).forEach(image -> Merge.takeRequesters(state, image));
     late.fromLogs(histories.stores());
-    Map<String, Intent> deferred = new LinkedHashMap<>();
     // The images come first, since they know who asked.
     List<Chain> others = copies.stream().filter(copy -> !followed(copy)).toList();
     LastWords words = new LastWords(state, others, histories.current());
     Maps.toMap(others, state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
-    words.undone().forEach(undone -> redo(undone, holds, deferred));
+    words.undone().forEach(undone -> redo(undone, holds));
     late.skip();
     for (Mirrored mirror : mirrors) {
       deferred.putAll(
@@ -139,8 +144,8 @@ final class Rebuild {
     }
     late.undone().stream()
         .filter(undone -> !words.judges(undone.subject()))
-        .forEach(undone -> redo(undone, holds, deferred));
-    doubts.judgeReopenings(state, holds, deferred);
+        .forEach(undone -> redo(undone, holds));
+    doubts.reopenedInDoubt(state).forEach((subject, asked) -> erase(subject, asked, holds));
     Map<String, Intent> spared = doubts.settle();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
@@ -168,16 +173,23 @@ final class Rebuild {
   }
 
   /** Erases again, or leaves that to the end of a hold or to the operator. */
-  private void redo(LastWords.Undone undone, HoldMerge holds, Map<String, Intent> deferred) {
+  private void redo(LastWords.Undone undone, HoldMerge holds) {
     String subject = undone.subject();
-    if (holds.protects(subject, state.view().subject(subject).getGeneration())) {
-      deferred.putIfAbsent(subject, undone.erasure());
-    } else if (undone.later()) {
-      Merge.erase(state, subject, undone.erasure());
+    boolean held = holds.protects(subject);
+    if (held || undone.later() || !doubts.spares(undone)) {
+      erase(subject, undone.erasure(), holds);
+    }
+    if (undone.later() && !held) {
       notes.add(
           "%s was erased after another history's reopening, and is again.".formatted(subject));
-    } else if (!doubts.spares(undone)) {
-      Merge.erase(state, subject, undone.erasure());
+    }
+  }
+
+  private void erase(String subject, Intent asked, HoldMerge holds) {
+    if (holds.protects(subject)) {
+      deferred.putIfAbsent(subject, asked);
+    } else {
+      Merge.erase(state, subject, asked);
     }
   }
 

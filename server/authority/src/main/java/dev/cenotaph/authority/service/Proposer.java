@@ -76,6 +76,7 @@ final class Proposer {
   private final Lane shards = new Lane("changes of shards", SHARD_BYTES_IN_FLIGHT);
   private final RandomGenerator markIds;
   private int inFlight;
+  private long committedMark;
 
   /** {@code applied} ends once a majority has applied a revision, or fails after a while. */
   Proposer(Loop loop, Group group, LongFunction<CompletableFuture<?>> applied) {
@@ -121,6 +122,7 @@ final class Proposer {
         Command.newBuilder()
             .setFormat(FenceState.FORMAT)
             .setAtMs(loop.epochMillis())
+            .setCommittedMark(committedMark)
             .setMarkId(markIds.nextLong() | 1);
     batch.forEach(proposal -> command.addChanges(proposal.change));
     inFlight++;
@@ -144,6 +146,7 @@ final class Proposer {
       return;
     }
     Answer answer = Io.call(() -> Answer.parseFrom(encoded));
+    committedMark = Math.max(committedMark, answer.getOutcomes(0).getMark());
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).outcome.complete(answer.getOutcomes(i));
     }

@@ -67,6 +67,11 @@ public final class HoldBook {
     return "h" + number;
   }
 
+  /** For an id that {@link #requestId} made. */
+  public static long requestNumber(String id) {
+    return Long.parseLong(id.substring(1));
+  }
+
   public Numbers numbers() {
     return numbers;
   }
@@ -95,22 +100,36 @@ public final class HoldBook {
     if (number < 1 || number > numbers.holds || numbers.skippedHolds.contains(number)) {
       return Optional.empty();
     }
-    Hold.Builder hold = records.hold(number).toBuilder();
-    if (numbers.active.contains(number)) {
-      hold.clearEndedBy().clearEndedAtMs().clearExpired().clearStartedErasure();
-    }
-    return Optional.of(hold.build());
+    Hold hold = records.hold(number);
+    return Optional.of(numbers.active.contains(number) ? inForce(hold) : hold);
   }
 
   public Optional<HeldRequest> request(long number) {
     if (number < 1 || number > numbers.requests || numbers.skippedRequests.contains(number)) {
       return Optional.empty();
     }
-    HeldRequest.Builder request = records.request(number).toBuilder();
-    if (numbers.waiting.contains(number)) {
-      request.clearErasureId().clearCancelledBy().clearCancelledAtMs().clearCancelledRevision();
-    }
-    return Optional.of(request.build());
+    HeldRequest request = records.request(number);
+    return Optional.of(numbers.waiting.contains(number) ? waiting(request) : request);
+  }
+
+  /** As it was before it ended. */
+  public static Hold inForce(Hold hold) {
+    return hold.toBuilder()
+        .clearEndedBy()
+        .clearEndedAtMs()
+        .clearExpired()
+        .clearStartedErasure()
+        .build();
+  }
+
+  /** As it was before it started or was cancelled. */
+  public static HeldRequest waiting(HeldRequest request) {
+    return request.toBuilder()
+        .clearErasureId()
+        .clearCancelledBy()
+        .clearCancelledAtMs()
+        .clearCancelledRevision()
+        .build();
   }
 
   /** The holds in force on a subject, oldest first. */

@@ -8,11 +8,11 @@ import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.core.Positions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,20 +124,76 @@ class DoubtsTest {
   @Test
   void norIsItsLiftOfAHold() throws IOException {
     Timeline leader = now.hold("bo").deposed().lift("bo");
-    found.disk("a", leader).store("ledger-0", now);
 
-    boolean safe = asksOr("bo", result -> !holds(result).activeOn("bo").isEmpty());
+    Result result = found.disk("a", leader).store("ledger-0", now).recover();
 
-    KnownBug.expectedToFail("brk5-1", () -> assertThat(safe).isTrue());
+    assertThat(holds(result).activeOn("bo")).isEqualTo(now.holds().activeOn("bo"));
+    assertThat(result.notes()).anyMatch(note -> note.contains("ghost's hold_lifted (bo)"));
   }
 
-  private boolean asksOr(String subject, Predicate<Result> right) {
-    try {
-      return right.test(found.recover());
-    } catch (RecoveryRefusedException refused) {
-      assertThat(refused).hasMessageContaining(subject);
-      return true;
-    }
+  @Test
+  void aFenceThatTheNextLeaderMadeTooVouchesForNoLiftBeforeIt() throws IOException {
+    Timeline leader = now.hold("bo").deposed().lift("bo").erase("ann");
+
+    Result result = found.disk("a", leader).store("ledger-0", now.erase("ann")).recover();
+
+    assertThat(subjects(result)).containsExactly("first", "ann");
+    assertThat(holds(result).activeOn("bo")).hasSize(1);
+  }
+
+  @Test
+  void aRequestThatItCancelledOrMadeWaitsUntilSomeoneHasLookedAtIt() throws IOException {
+    Timeline leader = now.hold("ann").erase("ann").hold("bo").deposed().cancel("ann").erase("bo");
+
+    Result result = found.disk("a", leader).store("ledger-0", now).recover();
+    control(result, Control.newBuilder().setConfirmHolds(true));
+    control(result, Control.newBuilder().setLift(1));
+    control(result, Control.newBuilder().setLift(2));
+
+    assertThat(holds(result).numbers().waiting()).isEqualTo(Positions.range(1, 2));
+    assertThat(subjects(result)).containsExactly("first");
+  }
+
+  @Test
+  void aLiftThatStartedAnErasureStandsOrFallsWithIt() throws IOException {
+    Timeline leader = now.hold("bo").erase("bo").deposed().lift("bo");
+
+    assertThatThrownBy(found.disk("a", leader).store("ledger-0", now)::recover)
+        .hasMessageContainingAll("erasure of bo", "legal hold");
+    Result spared = found.disk("a", leader).ruling(false, "bo").recover();
+    Result erased = found.disk("a", leader).ruling(true).recover();
+
+    assertThat(holds(spared).activeOn("bo")).containsAll(now.holds().activeOn("bo"));
+    assertThat(erased.state().view().acts(0, 9)).isEqualTo(leader.view().acts(0, 9));
+    assertThat(holds(erased).activeOn("bo")).isEmpty();
+    assertThat(holds(erased).request(1).orElseThrow().getErasureId()).isEqualTo(2);
+  }
+
+  @Test
+  void itsOrdersForStoresAreLeftOutAndNamed() throws IOException {
+    SweepControl.Builder ledger = SweepControl.newBuilder().setStore("ledger");
+    now.register("ledger").register("notes");
+    now.control(Control.newBuilder().setSweeps(ledger.setPaused(true)));
+    Timeline leader = now.deposed().apply(Change.newBuilder().setRetire("notes"));
+    leader.control(Control.newBuilder().setSweeps(ledger.setPaused(false)));
+
+    Result result = found.disk("a", leader).store("ledger-0", now).recover();
+
+    assertThat(result.state().view().storesInService()).contains("notes");
+    assertThat(result.state().view().directives("ledger-0").getPaused()).isTrue();
+    assertThat(result.notes()).anyMatch(note -> note.contains("ghost's retirement of notes"));
+  }
+
+  @Test
+  void whatIsKnownToBeCommittedIsReplayedThoughTheStoresAreFarAhead() throws IOException {
+    now.register("ledger").register("notes").hold("bo").lift("bo");
+    now.apply(Change.newBuilder().setRetire("notes")).proposeKnowingly();
+
+    Result result = found.disk("a", now.copy()).store("ledger-0", now.erase("ann")).recover();
+
+    assertThat(holds(result).activeOn("bo")).isEmpty();
+    assertThat(result.state().view().storesInService()).containsExactly("ledger");
+    assertThat(result.notes()).isEmpty();
   }
 
   private static List<String> subjects(Result result) {

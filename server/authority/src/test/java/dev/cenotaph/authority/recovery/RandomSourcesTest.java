@@ -39,15 +39,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  * {@code recovery.seeds} runs more seeds.
  */
 class RandomSourcesTest {
-  private static final List<String> SUBJECTS = List.of("ann", "bo", "cy", "di");
+  static final List<String> SUBJECTS = List.of("ann", "bo", "cy", "di");
   private static final String FORK = "fork";
   private static final String DEPOSED = "deposed";
 
   private final Map<String, Timeline> sources = new LinkedHashMap<>();
   private final Set<String> events = new HashSet<>();
-
-  /** Those whose reopening was in doubt, and whom the operator has had erased again. */
-  private final Set<String> erasedAgain = new HashSet<>();
 
   private Timeline trunk;
   private Timeline store;
@@ -126,7 +123,7 @@ class RandomSourcesTest {
     sources.put("newest", act(trunk, random).hold("trunk's own"));
   }
 
-  private static Timeline act(Timeline history, Random random) {
+  static Timeline act(Timeline history, Random random) {
     for (int steps = 1 + random.nextInt(7); steps > 0; steps--) {
       String subject = SUBJECTS.get(random.nextInt(SUBJECTS.size()));
       switch (random.nextInt(8)) {
@@ -141,24 +138,8 @@ class RandomSourcesTest {
     return history;
   }
 
-  /** A lone disk's true erasures may be in doubt, and the operator then confirms them. */
-  private Result recover(Survivors found, List<String> names, @Nullable Result earlier)
-      throws IOException {
-    try {
-      return attempt(found.ruling(false), names, earlier);
-    } catch (RecoveryRefusedException refusal) {
-      if (!refusal.getMessage().matches("(?s).*newest has olga's .* Raft may have discarded.*")) {
-        throw refusal;
-      }
-      SUBJECTS.stream()
-          .filter(subject -> refusal.getMessage().contains("reopening of " + subject))
-          .forEach(erasedAgain::add);
-      return attempt(found.ruling(true), names, earlier);
-    }
-  }
-
   /** Overrules the fork, whose fences may disagree with the others. */
-  private Result attempt(Survivors found, List<String> names, @Nullable Result earlier)
+  private Result recover(Survivors found, List<String> names, @Nullable Result earlier)
       throws IOException {
     if (earlier != null) {
       found.disk("recovered", earlier);
@@ -199,9 +180,6 @@ class RandomSourcesTest {
           && !ends.isEmpty()
           && Collections.max(ends, Comparator.comparingLong(Act::atMs)).generation() % 2 == 0) {
         // The erasure came after the other history's reopening.
-        highest++;
-      }
-      if (highest % 2 == 1 && erasedAgain.contains(subject)) {
         highest++;
       }
       if (generation(result, subject) != highest) {
@@ -290,11 +268,11 @@ class RandomSourcesTest {
         .toList();
   }
 
-  private static List<String> reasons(View view, String subject) {
+  static List<String> reasons(View view, String subject) {
     return view.controls().holds().activeOn(subject).stream().map(Hold::getReason).toList();
   }
 
-  private static boolean waits(View view, String subject) {
+  static boolean waits(View view, String subject) {
     HoldBook book = view.controls().holds();
     return !book.requestsOf(subject).intersect(book.numbers().waiting()).isEmpty();
   }

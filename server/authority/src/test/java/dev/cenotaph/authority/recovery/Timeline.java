@@ -16,6 +16,7 @@ import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Fence;
@@ -151,6 +152,23 @@ final class Timeline implements AutoCloseable {
 
   Timeline cancel(String subject) {
     return control(Control.newBuilder().setCancel(holds().requestsOf(subject).last()));
+  }
+
+  Timeline register(String store) {
+    return apply(
+        Change.newBuilder().setRegister(Register.newBuilder().setStore(store).setShards(1)));
+  }
+
+  /** An empty command, from a node that has been told that all so far is committed. */
+  Timeline proposeKnowingly() {
+    log(
+        Command.newBuilder()
+            .setFormat(FenceState.FORMAT)
+            .setMarkId(clock.incrementAndGet())
+            .setCommittedMark(mark().getNumber())
+            .build()
+            .toByteString());
+    return this;
   }
 
   /** The audit log records that the last fence was acknowledged. */

@@ -13,6 +13,7 @@ import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,17 @@ class ProposerTest {
 
     assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(60);
     assertThat(leader.idleAtNanos).isLessThan(loop.nanos());
+  }
+
+  @Test
+  void aCommandNamesTheLastMarkThatItsProposerSawCommitted() {
+    nodes.get(0).propose(START);
+    loop.pass(Duration.ofSeconds(1));
+    nodes.get(0).propose(START);
+    nodes.get(1).propose(START);
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(leader.vouchedFor).containsExactly(0L, 1L, 0L);
   }
 
   @Test
@@ -149,14 +161,17 @@ class ProposerTest {
     private long nanosPerSubject = 50_000;
     private long idleAtNanos;
     private int timedOut;
+    private final List<Long> vouchedFor = new ArrayList<>();
 
     @Override
     public CompletableFuture<ByteString> submit(ByteString command) {
       idleAtNanos = Math.max(idleAtNanos, loop.nanos());
       Answer.Builder answer = Answer.newBuilder();
-      for (Change change : Io.call(() -> Command.parseFrom(command)).getChangesList()) {
+      Command parsed = Io.call(() -> Command.parseFrom(command));
+      vouchedFor.add(parsed.getCommittedMark());
+      for (Change change : parsed.getChangesList()) {
         idleAtNanos += change.getErase().getSubjectsCount() * nanosPerSubject;
-        Outcome.Builder outcome = answer.addOutcomesBuilder();
+        Outcome.Builder outcome = answer.addOutcomesBuilder().setMark(vouchedFor.size());
         if (change.hasStart()) {
           outcome.getStartedBuilder();
         }
