@@ -5,23 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** The SQL that fences one table: its columns, its view, its policy and its triggers. */
 final class FenceScript {
   /** Stands for the table or partition in the scripts that are kept for later partitions. */
   static final String MEMBER = "\0";
-
-  private static final String VALIDATING =
-      "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
-
-  private static final String HAS_JUDGE =
-      "cenotaph_private.has_judge(%1$s::regclass) OR cenotaph_private.require_judge(%1$s::regclass)"
-          .formatted(MEMBER + MEMBER);
-
-  /** More go into a function, or every query would plan them all, and many would be compiled. */
-  private static final int MOST_JOINS_IN_A_POLICY = 2;
 
   private final Schema schema;
   private final PersonalTable table;
@@ -63,8 +52,7 @@ final class FenceScript {
                 Quote.list(triggers.keySet(), Quote::text),
                 table.simple(),
                 format(
-                    policy()
-                        + conflictPolicy()
+                    new Policies(schema, table).script()
                         + new KeyHolders(schema, table).truncateTrigger()
                         + FormerKeys.removalTrigger(table)),
                 format(
@@ -76,7 +64,8 @@ final class FenceScript {
                 Quote.list(UndatedRows.unstated(table), UndatedRows::name),
                 format(
                     "CREATE POLICY cenotaph_undated ON %s AS RESTRICTIVE USING (%s OR %s) WITH CHECK (true)"
-                        .formatted(MEMBER, TableFunctions.isDated(table, MEMBER), VALIDATING)))
+                        .formatted(
+                            MEMBER, TableFunctions.isDated(table, MEMBER), Policies.VALIDATING)))
         + (gainsStamp() ? Stamps.backdate(table) : "");
   }
 
@@ -132,56 +121,6 @@ final class FenceScript {
         .formatted(table.rows(), Quote.list(columns, Column::sql), table.name);
   }
 
-  private String policy() {
-    Claims claims = Claims.forPolicy();
-    String start = "CREATE POLICY cenotaph_fence ON " + MEMBER + " AS RESTRICTIVE\n";
-    if (table.simple()) {
-      Link.Direct link = table.directLinks().get(0);
-      return start
-          + """
-          USING (CASE WHEN %1$s THEN %2$s ELSE cenotaph_private.current(%3$s, %4$s) END OR %5$s)
-          WITH CHECK (%8$s);
-          CREATE POLICY cenotaph_insert ON %6$s AS RESTRICTIVE FOR INSERT
-          WITH CHECK (CASE WHEN %1$s AND coalesce(
-              (SELECT false FROM cenotaph_private.fence " f" WHERE " f".subject = %7$s), %4$s = 1)
-            THEN true ELSE cenotaph_private.admit(%3$s, %4$s) END)"""
-              .formatted(
-                  Claims.seen(link.subject(MEMBER)),
-                  claims.current(link, MEMBER),
-                  link.column().in(MEMBER) + "::text",
-                  claims.generation(link, MEMBER),
-                  VALIDATING,
-                  MEMBER,
-                  link.subject(MEMBER),
-                  HAS_JUDGE);
-    }
-    return start
-        + """
-        USING (CASE WHEN %s OR (NOT %s AND %s IS NOT NULL) THEN true
-          ELSE %s -> 'live' IS DISTINCT FROM 'false' OR %s END)
-        WITH CHECK (%s)"""
-            .formatted(
-                table.joins() <= MOST_JOINS_IN_A_POLICY
-                    ? claims.anyLive(table.links, MEMBER)
-                    : TableFunctions.plainlyShows(table, MEMBER),
-                Quote.any(table.links, link -> link.present(MEMBER)),
-                Claims.UNSEEN,
-                TableFunctions.bestClaim(table, MEMBER),
-                VALIDATING,
-                HAS_JUDGE);
-  }
-
-  /** Policies are checked in the order of their names. See admit_conflict in judge.sql. */
-  private String conflictPolicy() {
-    return """
-        ;
-        CREATE POLICY cenotaph_conflict ON %1$s AS RESTRICTIVE FOR UPDATE
-        USING (CASE WHEN %1$s.xmax <> 0 AND (SELECT cenotaph_private.upserting())
-          THEN cenotaph_private.admit_conflict(%1$s.xmax, %2$s) ELSE true END)
-        WITH CHECK (true)"""
-        .formatted(MEMBER, TableFunctions.bestClaim(table, MEMBER));
-  }
-
   /** Triggers fire in the order of their names, and zzz_cenotaph must see the final row. */
   private Map<String, String> triggers() {
     Map<String, String> triggers = new LinkedHashMap<>();
@@ -221,15 +160,10 @@ final class FenceScript {
     }
     String judge = " EXECUTE FUNCTION " + table.object("judge") + "()";
     if (table.simple()) {
-      String eachRow = " ON " + MEMBER + " FOR EACH ROW WHEN (CASE WHEN ";
-      String orEscapes = " THEN true ELSE " + escapesThePolicy();
-      triggers.put(
-          "zzz_cen_update",
-          "BEFORE UPDATE%s%s%s OR %s OR NOT cenotaph.sees_all() END)%s"
-              .formatted(eachRow, announce("OLD", "NEW"), orEscapes, changesClaim(), judge));
-      triggers.put(
-          "zzz_cenotaph",
-          "BEFORE INSERT" + eachRow + announce("NEW") + orEscapes + " END)" + judge);
+      // The policy alone will not do, since a superuser's view skips it for any role.
+      String each = "BEFORE %s ON " + MEMBER + " FOR EACH ROW WHEN (%s)%s";
+      triggers.put("zzz_cen_update", each.formatted("UPDATE", announce("OLD", "NEW"), judge));
+      triggers.put("zzz_cenotaph", each.formatted("INSERT", announce("NEW"), judge));
     } else {
       triggers.put(
           "zzz_cenotaph", "BEFORE INSERT OR UPDATE ON " + MEMBER + " FOR EACH ROW" + judge);
@@ -253,21 +187,6 @@ final class FenceScript {
     return Announcements.call(schema, table, rows);
   }
 
-  /** A trigger's write may need its generation filled in, or be dropped, which no policy can do. */
-  private static String escapesThePolicy() {
-    return "NOT row_security_active(%s::regclass) OR pg_trigger_depth() > 0 OR cenotaph.sweeping()"
-        .formatted(MEMBER + MEMBER);
-  }
-
-  /** Any other update was judged when the policy showed its row, unless a fence has come since. */
-  private String changesClaim() {
-    Link.Direct link = table.directLinks().get(0);
-    // The numbers 1 and 1.0 are equal, and are different subjects.
-    String cast = link.type().name().equals("numeric") ? "::text" : "";
-    return "NEW.%1$s%3$s IS DISTINCT FROM OLD.%1$s%3$s OR NEW.%2$s IS DISTINCT FROM 1 OR OLD.%2$s <> 1"
-        .formatted(link.column().sql(), Objects.requireNonNull(link.generation()).sql(), cast);
-  }
-
   /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */
   private String sweepTrigger() {
     return """
@@ -286,11 +205,15 @@ final class FenceScript {
    * A partition inherits no trigger for statements, so each member gets these with its policies.
    */
   static String statementTrigger(String name, String events, String function) {
+    return statementTrigger(name, "BEFORE " + events, "", function + "()");
+  }
+
+  static String statementTrigger(String name, String events, String condition, String call) {
     return """
         ;
-        CREATE OR REPLACE TRIGGER %1$s BEFORE %2$s ON %3$s EXECUTE FUNCTION %4$s();
+        CREATE OR REPLACE TRIGGER %1$s %2$s ON %3$s %4$s EXECUTE FUNCTION %5$s;
         ALTER TABLE ONLY %3$s ENABLE ALWAYS TRIGGER %1$s"""
-        .formatted(name, events, MEMBER, function);
+        .formatted(name, events, MEMBER, condition, call);
   }
 
   /** A script as an argument of SQL's format(). A doubled {@link #MEMBER} becomes a literal. */

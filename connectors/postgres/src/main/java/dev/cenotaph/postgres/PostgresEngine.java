@@ -222,12 +222,13 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     long end = through.getPosition();
     long after = end - added.size();
     long held = sql.number("SELECT position FROM cenotaph.state");
-    sql.run(
-        ADD_FENCES,
-        after,
-        held,
-        added.stream().map(Fence::getSubject).toArray(String[]::new),
-        added.stream().mapToLong(Fence::getGeneration).toArray());
+    Object subjects = added.stream().map(Fence::getSubject).toArray(String[]::new);
+    Object generations = added.stream().mapToLong(Fence::getGeneration).toArray();
+    if (sql.holds("SELECT max(position) > ? FROM cenotaph.fence", held)) {
+      sql.run("SELECT cenotaph_private.refill(?, ?, ?)", after, subjects, generations);
+    } else {
+      sql.run(ADD_FENCES, after, held, subjects, generations);
+    }
     if (after < held) {
       end =
           Math.max(end, sql.number("SELECT greatest(?, max(position)) FROM cenotaph.fence", held));

@@ -12,11 +12,12 @@ final class SharedRows {
   private SharedRows() {}
 
   static boolean canExist(Schema schema) {
-    return schema.tables.stream()
-        .anyMatch(
-            table ->
-                table.listedLinks().size() > 1
-                    || Shares.links(table).stream().anyMatch(schema::mayShare));
+    return schema.tables.stream().anyMatch(table -> canExist(schema, table));
+  }
+
+  static boolean canExist(Schema schema, PersonalTable table) {
+    return table.listedLinks().size() > 1
+        || Shares.links(table).stream().anyMatch(schema::mayShare);
   }
 
   /** Until their keys are {@code recorded}, any key that they share with a live subject counts. */

@@ -22,17 +22,32 @@ final class TableFunctions {
 
   /** A call that gives the best claim to a row by any link, as JSON, or null if it has none. */
   static String bestClaim(PersonalTable table, String row) {
-    return bestClaim(table, 0, row);
+    return claim(table, 0, row, true);
   }
 
   /** The same by one link. */
   static String bestClaim(Link link, String row) {
-    return bestClaim(link.table(), link.number(), row);
+    return claim(link.table(), link.number(), row, true);
   }
 
-  private static String bestClaim(PersonalTable table, int link, String row) {
-    return "%s(%d, %s, true)"
-        .formatted(table.object("owner"), link, Quote.list(table.judgedColumns(), c -> c.in(row)));
+  /** The same, but it trusts no fence, so it gives the first claim and works with no lease. */
+  static String anyClaim(PersonalTable table, String row) {
+    return claim(table, 0, row, false);
+  }
+
+  private static String claim(PersonalTable table, int link, String row, boolean open) {
+    return "%s(%d, %s, %b)"
+        .formatted(
+            table.object("owner"), link, Quote.list(table.judgedColumns(), c -> c.in(row)), open);
+  }
+
+  /** A call that fails if an erasure would change the row, and is true otherwise. */
+  static String requireUnshared(PersonalTable table, String row) {
+    return "%s(%s, %s)"
+        .formatted(
+            table.object("unshared"),
+            Quote.list(table.judgedColumns(), c -> c.in(row)),
+            Claims.UNSEEN);
   }
 
   /** A call that says whether a row has a live claim, and may miss one. */
@@ -59,6 +74,7 @@ final class TableFunctions {
 
   String sql() {
     StringBuilder sql = new StringBuilder(owner() + (table.joins() > 0 ? shows() : ""));
+    sql.append(SharedRows.canExist(schema, table) ? unshared() : "");
     table.viaLinks().forEach(link -> sql.append(askOwner(link)));
     table.directLinks().stream()
         .filter(link -> link.type().caseBlind())
@@ -94,7 +110,7 @@ final class TableFunctions {
           " best" jsonb;
         BEGIN
           IF $%1$d AND NOT (cenotaph.leased() OR cenotaph.sweeping()) THEN
-            PERFORM cenotaph.closed();
+            PERFORM cenotaph_private.cannot_judge();
           END IF;
           FOR " claim" IN SELECT c.* FROM (SELECT %2$s) t, LATERAL (%3$s) c LOOP
             " best" := jsonb_build_object('subject', " claim".subject, 'generation', " claim".generation,
@@ -107,6 +123,29 @@ final class TableFunctions {
                 judged.size() + 2,
                 fields((i, column) -> "$" + (i + 2) + " AS " + column.sql()),
                 all));
+  }
+
+  /** Its last argument is {@link Claims#UNSEEN}. */
+  private String unshared() {
+    return function(
+        "%s(%s, jsonb) RETURNS boolean"
+            .formatted(table.object("unshared"), Quote.list(judged, TableFunctions::parameterType)),
+        "STABLE " + AS_OWNER,
+        """
+        BEGIN
+          IF EXISTS (SELECT FROM (SELECT %1$s) t, LATERAL (%2$s) c
+              WHERE CASE WHEN ($%3$d ? c.subject) IS FALSE THEN NOT (c.standing AND %4$s)
+                ELSE NOT cenotaph_private.current(c.subject, c.generation) END) THEN
+            RAISE 'cenotaph: a shared row has an erased owner, and has changed since this transaction began'
+              USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction.';
+          END IF;
+          RETURN true;
+        END"""
+            .formatted(
+                fields((i, column) -> "$" + (i + 1) + " AS " + column.sql()),
+                claims.all(table, "t"),
+                judged.size() + 1,
+                claims.isLive("c")));
   }
 
   private String shows() {

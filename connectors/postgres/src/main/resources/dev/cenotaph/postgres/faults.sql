@@ -1,7 +1,7 @@
 -- What breaks the fence. Each row is an object, what is wrong with it and how to mend it, and
 -- whether rows of confirmed erasures may have come back that way.
 WITH RECURSIVE member AS (
-  SELECT m.root, a.columns, a.triggers, a.policy_judges_writes,
+  SELECT m.root, a.columns, a.triggers, a.policy_judges_writes, a.policy_script ~ 'cenotaph_twin' AS twinned,
     c.oid, relkind, relispartition, relrowsecurity, relforcerowsecurity
   FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.oid = m.relation),
 listed AS (
@@ -18,7 +18,7 @@ passage AS (
   WHERE r.oid >= 16384 AND (r.ev_type <> '1' OR NOT EXISTS (
     SELECT FROM pg_options_to_table(v.reloptions)
     WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END))),
--- Through these, the policy would be skipped for the owner, and the trigger for the caller.
+-- Through these, the policy is skipped, so an update or delete reaches hidden rows.
 door (oid, on_delete, target, owner) AS (
   SELECT p.oid, on_delete, onto, rolname FROM passage p
   JOIN pg_roles o ON o.oid = p.relowner AND (rolsuper OR rolbypassrls)
@@ -71,9 +71,10 @@ UNION ALL
 SELECT oid::regclass::text, 'has row-level security disabled or not forced; attach again', true
 FROM member WHERE relkind <> 'f' AND NOT (relrowsecurity AND relforcerowsecurity)
 UNION ALL
-SELECT oid::regclass::text, 'has lost the policy cenotaph_fence, or it was altered; attach again', true
-FROM member WHERE relkind <> 'f' AND NOT EXISTS (
-  SELECT FROM pg_policy p WHERE polrelid = member.oid AND polname = 'cenotaph_fence'
+SELECT oid::regclass::text, format('has lost the policy %s, or it was altered; attach again', needed), true
+FROM member, unnest('{cenotaph_fence, cenotaph_twin}'::name[]) needed
+WHERE relkind <> 'f' AND (twinned OR needed = 'cenotaph_fence') AND NOT EXISTS (
+  SELECT FROM pg_policy p WHERE polrelid = member.oid AND polname = needed
     AND NOT polpermissive AND polcmd = '*' AND polroles = '{0}'
     AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0)
 UNION ALL

@@ -62,22 +62,18 @@ CREATE OR REPLACE FUNCTION cenotaph.announcement(name text) RETURNS integer IMMU
 RETURN (hashtextextended(name COLLATE "C", 0) & 1048575) + 1;
 
 -- Shows the agent whose rows this transaction writes, before they are judged. See Announcements.java.
--- It returns true if the statement's snapshot cannot judge the row: a fence has come since, and its
--- sweep may have missed this announcement. STABLE gives it that snapshot. Like unseen(), it names the
--- schema of all that it uses.
+-- It returns true, for a trigger's condition. Like unseen(), it names the schema of all that it uses.
 CREATE OR REPLACE FUNCTION cenotaph_private.announce(VARIADIC names text[]) RETURNS boolean STABLE
 LANGUAGE plpgsql AS $$
 DECLARE
   noted pg_catalog.text := pg_catalog.current_setting('cenotaph.announced', true);
   known pg_catalog.int8[] := pg_catalog.concat('{0', noted, '}')::pg_catalog.int8[];
-  news boolean := false;
   name pg_catalog.text;
   hash pg_catalog.int8;
 BEGIN
   FOREACH name IN ARRAY names LOOP
     hash := pg_catalog.hashtextextended(name COLLATE pg_catalog."C", 0);
     CONTINUE WHEN hash IS NULL OR hash OPERATOR(pg_catalog.=) ANY (known);
-    news := true;
     -- The server has room for about 64 locks for each connection.
     IF pg_catalog.cardinality(known) OPERATOR(pg_catalog.>) 32 THEN
       noted := pg_catalog.pg_advisory_xact_lock_shared('cenotaph.heartbeat'::pg_catalog.regclass::pg_catalog.int4, 0);
@@ -89,7 +85,7 @@ BEGIN
       pg_catalog.pg_advisory_xact_lock_shared('cenotaph.heartbeat'::pg_catalog.regclass::pg_catalog.int4,
         cenotaph.announcement(name))), true);
   END LOOP;
-  RETURN (news AND NOT cenotaph.sees_all()) IS TRUE;
+  RETURN true;
 END $$;
 
 -- Whether PostgreSQL itself is reading the table to validate a foreign key, for its owner. It must
@@ -112,10 +108,29 @@ CREATE OR REPLACE FUNCTION cenotaph_private.current(subject text, observed bigin
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT (cenotaph.leased() OR cenotaph.sweeping()) THEN
-    PERFORM cenotaph.closed();
+    PERFORM cenotaph_private.cannot_judge();
   END IF;
   RETURN subject IS NULL OR (observed % 2 = 1 AND observed = cenotaph.generation(subject));
 END $$;
+
+-- The full id of the transaction in a row's xmax, which is within two billion of the present one.
+CREATE OR REPLACE FUNCTION cenotaph_private.widen(changer xid) RETURNS xid8 STABLE
+RETURN (SELECT greatest(0, top + ((changer::text::bigint - top + 2147483648) & 4294967295) - 2147483648)::text::xid8
+  FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) top);
+
+CREATE OR REPLACE FUNCTION cenotaph_private.committed(changer xid) RETURNS boolean STABLE LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN changer <> 0 AND (pg_xact_status(cenotaph_private.widen(changer)) = 'committed') IS TRUE;
+EXCEPTION WHEN invalid_parameter_value THEN
+  -- The number stands for a group of lockers, and no transaction has had it yet.
+  RETURN false;
+END $$;
+
+-- Whether a row that the caller sees has been changed or locked since its snapshot was taken.
+CREATE OR REPLACE FUNCTION cenotaph_private.overtaken(changer xid) RETURNS boolean STABLE
+RETURN NOT pg_visible_in_snapshot(cenotaph_private.widen(changer), pg_current_snapshot())
+  AND cenotaph_private.committed(changer);
 
 -- Whether the best claim to a row is an erased subject's.
 CREATE OR REPLACE FUNCTION cenotaph_private.dead(claim jsonb) RETURNS boolean IMMUTABLE
@@ -202,7 +217,6 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   expected bigint;
   reason text;
-  event text;
 BEGIN
   IF subject IS NULL THEN
     RETURN true;
@@ -219,19 +233,7 @@ BEGIN
   IF reason IS NULL OR cenotaph.sweeping() THEN
     RETURN reason IS NULL;
   END IF;
-  BEGIN
-    event := cenotaph_link.ask(format('SELECT cenotaph.record(%L, %L, %s, %s)',
-      left(subject, 129), reason, expected, greatest(observed, 0)));
-    IF NOT cenotaph_link.ask(format('SELECT cenotaph.taken(%s)', event))::boolean THEN
-      RAISE 'the agent is down or behind';
-    END IF;
-  EXCEPTION WHEN OTHERS THEN
-    IF event IS NOT NULL OR reason = 'unverified' OR NOT cenotaph_private.post(subject, greatest(observed, 0)) THEN
-      RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
-        CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
-        USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';
-    END IF;
-  END;
+  PERFORM cenotaph_private.audit(subject, reason, expected, observed);
   IF reason = 'unverified' THEN
     PERFORM cenotaph.closed();
   ELSIF reason IN ('erased', 'stale_generation') AND cenotaph_private.replicating() THEN
@@ -286,7 +288,7 @@ DECLARE
   reopened boolean;
 BEGIN
   IF NOT open AND claim IS NULL THEN
-    PERFORM cenotaph.closed();
+    PERFORM cenotaph_private.cannot_judge();
   ELSIF open AND NOT cenotaph.sees_all() THEN
     -- The joined rows may have been written, and even swept, since this snapshot was taken.
     newest := cenotaph_private.newest(question, fields || 'true');

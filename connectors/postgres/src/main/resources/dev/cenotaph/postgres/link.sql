@@ -186,3 +186,92 @@ BEGIN
       WHERE position = place AND reason IS NOT NULL;
   END IF;
 END $$;
+
+-- Puts a refusal on record, or fails with CE003.
+CREATE OR REPLACE FUNCTION cenotaph_private.audit(subject text, reason text, expected bigint, observed bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  event text;
+BEGIN
+  event := cenotaph_link.ask(format('SELECT cenotaph.record(%L, %L, %s, %s)',
+    left(subject, 129), reason, expected, greatest(observed, 0)));
+  IF NOT cenotaph_link.ask(format('SELECT cenotaph.taken(%s)', event))::boolean THEN
+    RAISE 'the agent is down or behind';
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  IF event IS NOT NULL OR reason = 'unverified' OR NOT cenotaph_private.post(subject, greatest(observed, 0)) THEN
+    RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
+      CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
+      USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';
+  END IF;
+END $$;
+
+-- The same for a write that cannot be judged. The claim is null if nothing says whose row it is for.
+CREATE OR REPLACE FUNCTION cenotaph_private.audit_unverified(claim jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM cenotaph_private.audit(coalesce(claim ->> 'subject', '(unknown)'), 'unverified',
+    coalesce(cenotaph_private.answer('generation', jsonb_build_array(claim ->> 'subject'))::bigint, 1),
+    (claim -> 'generation')::bigint);
+END $$;
+
+-- With no lease, a policy fails at the first row that a statement reads, which need not be one that
+-- it would change. So an update or delete is shown none of its table's rows, and fails at its end,
+-- in the name of the one subject whose rows it reached. This notes which statement that is, by its
+-- callers. An insert that may turn into an update is judged by its row.
+-- It runs as the writer, and names the schema of all that it uses.
+CREATE OR REPLACE FUNCTION cenotaph_private.begin_write() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  was pg_catalog.text := pg_catalog.current_setting('cenotaph.writing', true);
+  began pg_catalog.float8 := pg_catalog.date_part('epoch', pg_catalog.statement_timestamp());
+  context pg_catalog.text := pg_catalog.set_config('cenotaph.writing', pg_catalog.concat(began, ' ', TG_OP), true);
+BEGIN
+  IF cenotaph.leased() THEN
+    RETURN NULL;
+  ELSIF TG_OP OPERATOR(pg_catalog.=) 'INSERT' OR was OPERATOR(pg_catalog.=) pg_catalog.concat(began, ' INSERT') THEN
+    PERFORM pg_catalog.set_config('cenotaph.writing', pg_catalog.concat(began, ' INSERT'), true);
+  ELSIF pg_catalog.row_security_active(TG_RELID) AND NOT cenotaph.sweeping()
+      AND pg_catalog.concat(pg_catalog.current_setting('cenotaph.withheld', true)) OPERATOR(pg_catalog.=) '' THEN
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    PERFORM pg_catalog.set_config('cenotaph.withheld', pg_catalog.jsonb_build_object(
+      'table', TG_ARGV[0], 'callers', pg_catalog.regexp_replace(context, '^.*', '', 'n'))::pg_catalog.text, true);
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- Hides a row from such a statement. Any other reader would take that for the truth, so it fails.
+CREATE OR REPLACE FUNCTION cenotaph_private.withhold(attached integer, claim jsonb) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  note jsonb := current_setting('cenotaph.withheld');
+  context text;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF claim IS NULL OR note #> '{claim,subject}' <> claim -> 'subject' OR note ->> 'table' <> attached::text
+      OR note ->> 'callers' <> regexp_replace(context, '^.*', '', 'n') THEN
+    PERFORM cenotaph_private.cannot_judge();
+  END IF;
+  PERFORM set_config('cenotaph.withheld', (note || jsonb_build_object('claim', claim))::text, true);
+  RETURN false;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.end_write() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  claim jsonb := nullif(current_setting('cenotaph.withheld'), '')::jsonb -> 'claim';
+BEGIN
+  IF claim IS NOT NULL THEN
+    PERFORM cenotaph_private.audit_unverified(claim);
+    PERFORM cenotaph.closed();
+  END IF;
+  PERFORM set_config('cenotaph.withheld', '', true);
+  RETURN NULL;
+END $$;
+
+-- Fails a read for want of a lease. If it is part of a write, that write is refused on the record.
+CREATE OR REPLACE FUNCTION cenotaph_private.cannot_judge() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF split_part(current_setting('cenotaph.writing', true), ' ', 1) = date_part('epoch', statement_timestamp())::text THEN
+    PERFORM cenotaph_private.audit_unverified(NULL);
+  END IF;
+  PERFORM cenotaph.closed();
+END $$;

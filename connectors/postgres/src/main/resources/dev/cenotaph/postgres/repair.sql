@@ -10,8 +10,10 @@ SELECT * FROM (
     (SELECT count(DISTINCT polname) FROM pg_policy p JOIN pg_depend ON classid = 'pg_policy'::regclass AND objid = p.oid
       WHERE polrelid = c.oid AND NOT polpermissive AND polroles = '{0}' AND refclassid = 'pg_proc'::regclass
         AND (polname, polcmd, refobjid) IN (('cenotaph_fence', '*', 'cenotaph_private.validating'::regproc),
+          ('cenotaph_twin', '*', 'cenotaph_private.validating'::regproc),
           ('cenotaph_insert', 'a', 'cenotaph_private.admit'::regproc))
-    ) < 1 + policy_judges_writes::integer AS lacks_policy,
+    -- The fence of format 2, which an upgrade checks, has no twin.
+    ) < 1 + (policy_script ~ 'cenotaph_twin')::integer + policy_judges_writes::integer AS lacks_policy,
     (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ANY (a.triggers) AND tgenabled = 'A')
       < cardinality(a.triggers) AS lacks_trigger
   FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.oid = m.relation
@@ -43,25 +45,35 @@ END $$;
 -- judges them is off. The first function is worked out once for each plan, which a change to the
 -- table's triggers ends. The second looks again, since that plan's snapshot may have been old.
 CREATE OR REPLACE FUNCTION cenotaph_private.has_judge(relation regclass) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'zzz_cenotaph' AND tgenabled = 'A');
+  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'zzz_cenotaph' AND tgenabled = 'A'
+    AND (xmax = 0 OR NOT cenotaph_private.committed(xmax)));
 END $$;
 
-CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass, claim jsonb) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('cenotaph.changing', true) = 'on'
       OR (SELECT cenotaph_private.has_judge(oid) FROM pg_class WHERE oid = relation) THEN
     RETURN true;
   END IF;
-  -- Fencing a table changes its row there. A snapshot from before that says nothing of the fence.
+  -- A snapshot from before a change to the table or its triggers says nothing of the fence.
   IF current_setting('transaction_isolation') <> 'read committed'
-      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND xmax = 0) THEN
+      AND (NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND xmax = 0)
+        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND cenotaph_private.committed(xmax))) THEN
     RAISE 'cenotaph: % was fenced or restored after this transaction began', relation
       USING ERRCODE = 'serialization_failure';
   END IF;
+  PERFORM cenotaph_private.audit_unverified(claim);
   RETURN cenotaph_private.refuse_unfenced(relation);
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_sealed() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM cenotaph_private.audit_unverified(NULL);
+  PERFORM cenotaph_private.refuse_unfenced(TG_RELID);
 END $$;
 
 -- With no permissive policy, a query would find no rows instead of failing.
@@ -71,7 +83,9 @@ BEGIN
     PERFORM cenotaph_private.change(format('
       CREATE POLICY cenotaph_seal ON %1$s AS RESTRICTIVE USING (cenotaph_private.refuse_unfenced(%1$L));
       COMMENT ON POLICY cenotaph_seal ON %1$s IS %2$L;
-      CREATE POLICY cenotaph_sealed ON %1$s USING (true)',
+      CREATE POLICY cenotaph_sealed ON %1$s USING (true);
+      CREATE OR REPLACE TRIGGER aaa_cen_seal BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+      WHEN (row_security_active(%1$L::regclass)) EXECUTE FUNCTION cenotaph_private.refuse_sealed()',
       relation, jsonb_build_object('enabled', relrowsecurity, 'forced', relforcerowsecurity)))
     FROM pg_class WHERE oid = relation;
   END IF;
@@ -87,8 +101,8 @@ BEGIN
   IF was IS NULL THEN
     RETURN;
   END IF;
-  PERFORM cenotaph_private.change(
-    format('DROP POLICY cenotaph_seal ON %1$s; DROP POLICY IF EXISTS cenotaph_sealed ON %1$s', relation));
+  PERFORM cenotaph_private.change(format('DROP POLICY cenotaph_seal ON %1$s;
+    DROP POLICY IF EXISTS cenotaph_sealed ON %1$s; DROP TRIGGER IF EXISTS aaa_cen_seal ON %1$s', relation));
   -- A team that has given the table policies may have turned them on, which left no trace.
   IF was -> 'enabled' = 'false' AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = relation) THEN
     PERFORM cenotaph_private.change(format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', relation));
@@ -165,4 +179,42 @@ BEGIN
       RAISE WARNING 'cenotaph: % has lost its fence, and is closed until it is attached again', damage.relation;
     END IF;
   END LOOP;
+END $$;
+
+-- Installs part of the log in a fence table that has lost rows, and still has later ones. Rows and keys
+-- are dated by the places of those that are left, so they stay. After a recovery has reordered the log,
+-- one of them may have a lost fence's place. That fence takes a free one, and none beyond the log's end.
+CREATE OR REPLACE FUNCTION cenotaph_private.refill(after bigint, subjects text[], generations bigint[])
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  through bigint := after + cardinality(subjects);
+  top bigint := (SELECT greatest(through, max(position)) FROM cenotaph.fence);
+  lost record;
+  place bigint;
+BEGIN
+  FOR lost IN SELECT subject COLLATE "C", max(generation) AS generation, after + max(n) AS place
+      FROM unnest(subjects, generations) WITH ORDINALITY given (subject, generation, n)
+      WHERE generation > coalesce(
+        (SELECT had.generation FROM cenotaph.fence had WHERE had.subject = given.subject COLLATE "C"), 0)
+      GROUP BY 1 ORDER BY 3 LOOP
+    place := lost.place;
+    IF EXISTS (SELECT FROM cenotaph.fence WHERE position = place) THEN
+      place := coalesce(
+        (SELECT position + 1 FROM cenotaph.fence f WHERE position >= place AND position < top
+          AND (SELECT false FROM cenotaph.fence WHERE position = f.position + 1) IS NULL ORDER BY position LIMIT 1),
+        (SELECT position - 1 FROM cenotaph.fence f WHERE position <= place AND position > 1
+          AND (SELECT false FROM cenotaph.fence WHERE position = f.position - 1) IS NULL ORDER BY position DESC LIMIT 1),
+        top + 1);
+      top := greatest(top, place);
+    END IF;
+    UPDATE cenotaph_private.fence SET generation = lost.generation, position = greatest(position, place),
+      erased_at = CASE WHEN lost.generation > generation + erased::integer THEN now() ELSE erased_at END
+    WHERE subject = lost.subject;
+    IF NOT FOUND THEN
+      INSERT INTO cenotaph_private.fence VALUES (lost.subject, lost.generation, place);
+    END IF;
+  END LOOP;
+  -- A table that ends before the installed position counts as having lost fences.
+  UPDATE cenotaph_private.fence SET position = through
+  WHERE position = (SELECT max(position) FROM cenotaph.fence) AND position < through;
 END $$;

@@ -80,7 +80,8 @@ DECLARE
   was pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
   policies name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = relation);
   script text := format('DROP POLICY IF EXISTS cenotaph_fence ON %1$s; DROP POLICY IF EXISTS cenotaph_insert ON %1$s;'
-    || 'DROP POLICY IF EXISTS cenotaph_conflict ON %1$s;'
+    || 'DROP POLICY IF EXISTS cenotaph_conflict ON %1$s; DROP POLICY IF EXISTS cenotaph_twin ON %1$s;'
+    || 'DROP POLICY IF EXISTS cenotaph_shared ON %1$s;'
     || (SELECT policy_script FROM cenotaph.attached WHERE id = secure.attached)
     || '; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;', relation);
 BEGIN
@@ -137,7 +138,8 @@ BEGIN
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   FOR item IN SELECT polrelid::regclass AS relation, array_agg(polname) AS ours FROM pg_policy
-      WHERE polname IN ('cenotaph_fence', 'cenotaph_insert', 'cenotaph_conflict', 'cenotaph_anyone', 'cenotaph_owner')
+      WHERE polname IN ('cenotaph_fence', 'cenotaph_twin', 'cenotaph_insert', 'cenotaph_conflict', 'cenotaph_shared',
+        'cenotaph_anyone', 'cenotaph_owner')
       GROUP BY polrelid LOOP
     FOREACH policy IN ARRAY item.ours LOOP
       EXECUTE format('DROP POLICY %I ON %s', policy, item.relation);
@@ -149,7 +151,8 @@ BEGIN
     END IF;
   END LOOP;
   FOR item IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
-      WHERE tgfoid = 'cenotaph_private.note_stated'::regproc AND tgparentid = 0 LOOP
+      WHERE tgfoid IN ('cenotaph_private.note_stated'::regproc, 'cenotaph_private.begin_write'::regproc,
+        'cenotaph_private.end_write'::regproc) AND tgparentid = 0 LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
   FOR item IN SELECT oid::regclass AS index FROM pg_class

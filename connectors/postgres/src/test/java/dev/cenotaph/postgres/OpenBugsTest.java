@@ -4,6 +4,7 @@ import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -27,22 +28,44 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
-  void aDroppedPolicyShowsNoErasedRowWithNoEventTrigger() throws Exception {
+  void noErasedRowShowsOnceRowLevelSecurityIsDisabledWithNoEventTrigger() throws Exception {
     fence("ann", 2);
-    unwatched("DROP POLICY cenotaph_fence ON notes");
+    unwatched("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");
     List<String> seen = sql(app, "SELECT body FROM notes");
 
     expectedToFail("known-11", () -> assertThat(seen).doesNotContain("note on ann"));
   }
 
   @Test
-  void anUpdateOfAClosedDatabaseIsAudited() throws Exception {
-    store.engine().revoke();
-    assertFails("CE002", app, "UPDATE notes SET body = 'x' WHERE customer = 'bo'");
+  void noErasedRowShowsThroughASuperusersView() throws Exception {
+    fence("ann", 2);
+    server.sql("CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
+    List<String> seen = sql(app, "SELECT body FROM jotter");
+
+    expectedToFail("known-11", () -> assertThat(seen).doesNotContain("note on ann"));
+  }
+
+  @Test
+  void aLoaderWritesNoStaleRowWhileTriggersAreDisabledWithNoEventTrigger() throws Exception {
+    erase("ann");
+    unwatched("ALTER TABLE notes DISABLE TRIGGER USER");
+    Throwable refusal =
+        catchThrowable(() -> sql(connect("loader"), "INSERT INTO notes VALUES ('ann')"));
+
+    expectedToFail("known-11", () -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
+  void aRefusalThatNoAgentHasTakenOutlivesARestore() throws Exception {
+    fence("ann", 2);
+    server.dump();
+    shipping = false;
+    assertFails("CE003", app, "INSERT INTO notes VALUES ('ann')");
+    server.restoreDump();
+    open();
     List<String> events = refusals();
 
-    expectedToFail("known-16", () -> assertThat(events).containsExactly("bo UNVERIFIED 1 1"));
-    assertThat(events).isEmpty();
+    expectedToFail("known-16", () -> assertThat(events).containsExactly("ann ERASED 2 1"));
   }
 
   @Test

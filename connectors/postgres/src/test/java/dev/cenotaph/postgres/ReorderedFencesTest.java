@@ -2,16 +2,14 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery has given the database's fences other places in the log, and their own to others. */
@@ -47,20 +45,34 @@ class ReorderedFencesTest extends AttachedBank {
     assertThat(left("ann")).isZero();
   }
 
-  @Test
-  void theNewestAreInstalledAgainAfterSomeoneDeletedThem() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "1, position > 4",
+    "2, position > 4",
+    "6, position > 4",
+    "6, position > 2",
+    "2, 'position IN (2, 6)'"
+  })
+  void theNewestAreInstalledAgainAfterSomeoneDeletedThem(int atOnce, String deleted)
+      throws Exception {
     fence("zoe", 2);
     fence("zoe", 3);
     fence("di", 2);
     install(0, 6);
-    server.sql("DELETE FROM cenotaph_private.fence WHERE position > 4");
+    server.sql("DELETE FROM cenotaph_private.fence WHERE " + deleted);
     claim();
     assertThat(store.engine().installed().getPosition()).isZero();
 
-    Throwable failure = catchThrowable(() -> install(0, 6));
+    for (int after = 0; after < RECOVERED.size(); after += atOnce) {
+      install(after, after + atOnce);
+    }
+    open();
 
-    KnownBug.expectedToFail("reordered-fences", () -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("fence_pkey");
+    assertThat(store.engine().installed()).isEqualTo(head(6));
+    assertThat(server.sql("SELECT max(position) FROM cenotaph.fence")).containsExactly("6");
+    assertThat(server.sql("SELECT subject || generation FROM cenotaph.fence WHERE position > 0"))
+        .containsExactlyInAnyOrder("zoe3", "di2", "ann2", "cy2", "eve2");
+    assertThat(sweep("ann", 10_000)).isPositive();
   }
 
   private void install(int after, int through) throws IOException {

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What co-owners see between an erasure's acknowledgement and its sweep. */
 class UnsharingTest extends AttachedBank {
@@ -65,6 +67,34 @@ class UnsharingTest extends AttachedBank {
     sql(writer, "COMMIT");
 
     awaitGifts("cy>bo:from Cy", "cy>:alone", ">bo:", ">cy:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderSnapshotIsToldToRetry(boolean hasTheFence) throws Exception {
+    if (hasTheFence) {
+      fence("cy", 2);
+    }
+    Connection gifts = snapshot();
+    Connection statements = snapshot();
+    if (!hasTheFence) {
+      fence("cy", 2);
+    }
+    store.engine().conceal(MINUTE);
+    sql(app, "UPDATE gifts SET card = 'later' WHERE sender = 'di'");
+
+    assertThat(sql(gifts, GIFTS + " WHERE sender = 'di'")).containsExactly("di>bo:from Di");
+    assertFails("40001", gifts, GIFTS);
+    assertFails("40001", statements, "TABLE statements");
+    assertThat(sql(snapshot(), GIFTS)).containsExactlyInAnyOrder(">bo:", "di>bo:later");
+    assertThat(sql(snapshot(), "INSERT INTO gifts VALUES ('di', 'bo') RETURNING sender"))
+        .hasSize(1);
+  }
+
+  private Connection snapshot() throws Exception {
+    Connection connection = connect("app");
+    sql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    return connection;
   }
 
   @Test
