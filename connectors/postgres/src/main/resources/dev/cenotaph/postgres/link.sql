@@ -193,17 +193,23 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   event text;
 BEGIN
-  event := cenotaph_link.ask(format('SELECT cenotaph.record(%L, %L, %s, %s)',
-    left(subject, 129), reason, expected, greatest(observed, 0)));
-  IF NOT cenotaph_link.ask(format('SELECT cenotaph.taken(%s)', event))::boolean THEN
-    RAISE 'the agent is down or behind';
+  IF current_setting('transaction_isolation') <> 'read committed' AND NOT EXISTS (TABLE cenotaph_link.login) THEN
+    RAISE 'cenotaph: the database was fenced or restored after this transaction began'
+      USING ERRCODE = 'serialization_failure';
   END IF;
-EXCEPTION WHEN OTHERS THEN
-  IF event IS NOT NULL OR reason = 'unverified' OR NOT cenotaph_private.post(subject, greatest(observed, 0)) THEN
-    RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
-      CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
-      USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';
-  END IF;
+  BEGIN
+    event := cenotaph_link.ask(format('SELECT cenotaph.record(%L, %L, %s, %s)',
+      left(subject, 129), reason, expected, greatest(observed, 0)));
+    IF NOT cenotaph_link.ask(format('SELECT cenotaph.taken(%s)', event))::boolean THEN
+      RAISE 'the agent is down or behind';
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    IF event IS NOT NULL OR reason = 'unverified' OR NOT cenotaph_private.post(subject, greatest(observed, 0)) THEN
+      RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
+        CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
+        USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';
+    END IF;
+  END;
 END $$;
 
 -- The same for a write that cannot be judged. The claim is null if nothing says whose row it is for.

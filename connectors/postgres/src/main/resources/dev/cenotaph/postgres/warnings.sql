@@ -38,7 +38,7 @@ SELECT m.oid::regclass::text, 'has a trigger or rule on DELETE, which a sweep ru
   'the erasure stays partial if it keeps the row'
 FROM member m WHERE EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid AND ev_type = '4')
   OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 8 <> 0
-    AND tgname !~ '^zzz_cen' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
+    AND tgname !~ '^(aaa|zzz)_cen' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
 UNION ALL
 -- Only a leakproof condition may be tested before a policy, and an index comes first.
 SELECT indexrelid::regclass::text, 'is of little or no use to roles that row-level security binds, '
