@@ -27,22 +27,26 @@ A partition that is dropped or detached runs no trigger, and an event trigger is
 the event trigger at the statement's start goes by the names in its text, and notes those partitions' holders. If a partition goes
 unnoted, as with no event trigger, the agent reads the tables that joined it, and ownerless rows there are a fault.
 
-Still open: a table that can take no columns, because its triggers copy whole rows or the file says so. Filing owners under the
-primary key instead would hand a deleted row's owner to the next row with that key.
+A table can take no columns if its triggers copy whole rows or the file says so. `attach` refuses a new join there that a key can set to null. A join that is
+attached already is a fault, so that an upgrade still opens the database.
+
+Whenever an attached join has had such a key and no added column, the next `attach` looks for null join columns, and they are a fault until they are deleted
+or accepted. At first it looked only if someone had been erased, so a later erasure completed without them. It also missed a table that had lost the added
+column, and a row with a second owner that should have been anonymized.
 
 ## Test
 
 `OwnerlessRowsTest.theAddressesThatACustomerHasLeftStayTheirs`, `soDoTheRowsOfAParentThatTheAppHasDeleted`, `orHasTruncated` and
 `untilSomeoneElseTakesTheKey`, and `LostParentsTest`, whose first cases were expected to fail before this fix.
-`OpenBugsTest.aRowWhoseJoinColumnIsSetToNullIsErasedFromATableThatTakesNoColumns` is expected to fail.
+`NulledJoinsTest` has the refusal and the faults. All eight of its cases failed before the last fix.
 
 ## Cost
 
 A delete or a change of key in a parent looks for rows under the key, and `TRUNCATE` or dropping a partition does so for every row.
 
 A table with `cenotaph_loose` is judged as one with two links. `attach` indexes the column only up to 8 MB, and `doctor` asks for
-the index above that. Rows that lost their parent before the upgrade still have no owner. If anyone has been erased, null join
-columns under such a key are a fault at the upgrade, until they are deleted or accepted. None of this was measured.
+the index above that. Rows that lost their parent before the upgrade still have no owner. Null join
+columns under such a key are a fault at the upgrade, or when the key is added, even in rows that never had an owner. None of this was measured.
 
 ## What failed
 
@@ -51,3 +55,6 @@ old address, which now has an owner. It uses rows that never had one.
 
 For nulled rows I first designed a hidden subject column. Every sweep would have had to search it, so it needed an index, and
 building one keeps a large table locked. Refusing to drop a partition that has rows would have stopped ordinary retention jobs.
+
+For a table with no added column, filing owners under the primary key was dropped on paper. Not every table has one, and a restore or a
+truncation would hand a row's owner to the next row with that key.

@@ -48,6 +48,7 @@ final class AttachScript {
     RuleCheck.require(sql, schema);
     for (PersonalTable table : schema.tables) {
       Schema.Entry was = choice.earlier(table.oid, table.name);
+      LooseRows.requireColumns(table, was);
       for (Link.Direct link : table.directLinks()) {
         if (was != null && was.rule().retyped(link.column())) {
           Spellings.requireStillFenced(sql, link);
@@ -149,18 +150,14 @@ final class AttachScript {
   private boolean wasStamped(PersonalTable table) throws SQLException {
     Schema.Entry was = choice.earlier(table.oid, table.name);
     return (was == null || was.rule().stamped())
-        && storedColumns(table).containsKey(Rule.STAMP.name());
-  }
-
-  private Map<String, Column> storedColumns(PersonalTable table) throws SQLException {
-    return Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
+        && Schema.storedColumns(sql, table.oid).containsKey(Rule.STAMP.name());
   }
 
   /** Deals with the rows that were written while this rule's fence did not stand. */
   private String takeInRows(Schema schema, PersonalTable table) throws SQLException {
     Schema.Entry was = choice.earlier(table.oid, table.name);
     String ifItHasRows = "EXISTS (SELECT FROM " + table.name + ")";
-    Map<String, Column> columns = storedColumns(table);
+    Map<String, Column> columns = Schema.storedColumns(sql, table.oid);
     StringBuilder script = new StringBuilder();
     for (Link.Via link : table.viaLinks()) {
       if (was != null && LeftBehind.lostItsKeys(link, was)) {
@@ -183,8 +180,8 @@ final class AttachScript {
     if (was != null) {
       script.append(anonymizeFurther(table, was.rule()));
     }
-    if (!config.accept().contains(table.name) && leftBehind.mayBeIn(schema, table, was)) {
-      script.append("INSERT INTO cenotaph.left_behind VALUES (%d);\n".formatted(table.id));
+    if (!config.accept().contains(table.name)) {
+      script.append(leftBehind.note(schema, table, was, columns));
     }
     if (format > 0
         && (was == null

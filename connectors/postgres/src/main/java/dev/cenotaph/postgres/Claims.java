@@ -201,7 +201,7 @@ final class Claims {
           UNION ALL SELECT %1$s.subject, %1$s.generation, true FROM cenotaph.former_holder %1$s WHERE %6$s) %1$s WHERE true"""
         .formatted(
             claim,
-            link.target().rows(),
+            link.targetRows(),
             joined,
             all(link.target(), joined),
             on(link, row, joined),
@@ -291,7 +291,7 @@ final class Claims {
   }
 
   private static String joined(Link.Via link, String row, String joined) {
-    return "FROM %s %s WHERE %s".formatted(link.target().rows(), joined, on(link, row, joined));
+    return "FROM %s %s WHERE %s".formatted(link.targetRows(), joined, on(link, row, joined));
   }
 
   static String on(Link.Via link, String row, String joined) {

@@ -43,6 +43,7 @@ final class Faults {
                     row.getString(2),
                     row.getBoolean(3))));
     faults.addAll(LeftBehind.faults(sql));
+    faults.addAll(LooseRows.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {
       Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;
       faults.add(of(kind, table.name(), table.problem(), false));

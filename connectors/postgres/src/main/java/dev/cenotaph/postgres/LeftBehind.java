@@ -18,6 +18,8 @@ final class LeftBehind {
       "has rows with no owner, which erasures cannot reach, after a restore, a new join or the loss of their parents; delete"
           + " them, or if they are no erased subject's, name the table in \"accept\", and attach again";
 
+  private static final String NOTE = "INSERT INTO cenotaph.left_behind VALUES (%d, %b);\n";
+
   private static final String TABLES =
       "SELECT relation::text FROM cenotaph.left_behind JOIN cenotaph.attached ON id = attached";
 
@@ -66,27 +68,46 @@ final class LeftBehind {
           && lost.contains(Integer.toString(link.target().id))
           && !schema.enforced(link)
           && !sql.holds("SELECT ? IN (TABLE cenotaph.accepted)", table.name)
-          && check.hasOwnerless(link, false, table.rule)) {
+          && check.hasOwnerless(table, table.rule, table.links, link.present("t"))) {
         sql.run("INSERT INTO cenotaph.left_behind VALUES (?) ON CONFLICT DO NOTHING", table.id);
       }
     }
   }
 
-  /** It may read all of the table, so it is asked before attach takes its locks. */
-  boolean mayBeIn(Schema schema, PersonalTable table, Schema.@Nullable Entry was)
+  /**
+   * The statement that makes the table a fault, if it has such rows. It may read all of the table,
+   * so it is asked before attach takes its locks.
+   */
+  String note(
+      Schema schema, PersonalTable table, Schema.@Nullable Entry was, Map<String, Column> stored)
       throws SQLException {
     boolean foundBefore =
-        format > 1 && sql.holds("SELECT ? IN (TABLE cenotaph.left_behind)", table.id);
+        format > 1
+            && sql.holds("SELECT ? IN (SELECT attached FROM cenotaph.left_behind)", table.id);
+    boolean nulledBefore =
+        format > 2
+            && sql.holds(
+                "SELECT ? IN (SELECT attached FROM cenotaph.left_behind WHERE nulled)", table.id);
     Rule before = was == null ? null : was.rule();
-    // Until this attach, such a key cut its rows loose with no record.
-    boolean nulled =
-        !table.rule.nulled().isEmpty()
-            && (foundBefore
-                || (anyErased
-                    && (before == null
-                        ? format == 1
-                        : !before.nulled().containsAll(table.rule.nulled()))));
-    for (Link.Via link : table.viaLinks()) {
+    List<Link> links = table.links.stream().filter(link -> isStored(link, stored)).toList();
+    boolean found = false;
+    for (Link.Via link : table.viaLinks().stream().filter(Link::listed).toList()) {
+      boolean nulled =
+          wasCutUnnoted(link, was, stored)
+              || (nulledBefore
+                  && (table.rule.nulled().isEmpty() || LooseRows.isNulled(link, table.rule)));
+      // Another owner keeps such a row, but the one that it has lost would have had it anonymized.
+      List<Link> deciding =
+          links.stream()
+              .filter(
+                  each ->
+                      !table.anonymizes()
+                          || each.equals(link)
+                          || each.equals(LooseRows.standIn(link).orElse(null)))
+              .toList();
+      if (nulled && hasOwnerless(table, before, deciding, "NOT " + link.present("t"))) {
+        return NOTE.formatted(table.id, true);
+      }
       boolean unjudged =
           was == null || was.oid() != table.oid || !was.has(link) || lostItsKeys(link, was);
       boolean orphaned =
@@ -94,13 +115,32 @@ final class LeftBehind {
               || (anyErased && unjudged)
               || (was != null && lostItsKeys(link, was) && hasFormerHolders(link))
               || hasLostPart(link.target());
-      if (link.listed()
-          && (nulled || (orphaned && !schema.enforced(link)))
-          && hasOwnerless(link, nulled, before)) {
-        return true;
-      }
+      found =
+          found
+              || ((nulled || (orphaned && !schema.enforced(link)))
+                  && hasOwnerless(table, before, links, link.present("t")));
     }
-    return false;
+    return found ? NOTE.formatted(table.id, false) : "";
+  }
+
+  /**
+   * Whether a foreign key may have set the join to null with no record of the owner. Before the
+   * join was attached, that matters only if it may have been an erasure's doing.
+   */
+  private boolean wasCutUnnoted(
+      Link.Via link, Schema.@Nullable Entry was, Map<String, Column> stored) {
+    boolean nulled = LooseRows.isNulled(link, link.table().rule);
+    if (was == null || !was.has(link)) {
+      return nulled && anyErased && (was != null || format == 1);
+    }
+    return (nulled || LooseRows.isNulled(link, was.rule()))
+        && LooseRows.standIn(link)
+            .filter(loose -> was.has(loose) && isStored(loose, stored))
+            .isEmpty();
+  }
+
+  private static boolean isStored(Link link, Map<String, Column> stored) {
+    return stored.containsKey(link.columns().get(0).name());
   }
 
   private boolean hasFormerHolders(Link.Via link) throws SQLException {
@@ -125,21 +165,15 @@ final class LeftBehind {
             });
   }
 
-  private boolean hasOwnerless(Link.Via link, boolean evenIfNull, @Nullable Rule was)
-      throws SQLException {
-    PersonalTable table = link.table();
+  /** Whether one of these rows {@code t} has no owner by any of the links. */
+  private boolean hasOwnerless(
+      PersonalTable table, @Nullable Rule was, List<Link> links, String rows) throws SQLException {
     boolean anonymized = was != null && was.listed().anonymize() != null;
-    Map<String, Column> stored =
-        Schema.columns(sql, new long[] {table.oid}).getOrDefault(table.oid, Map.of());
-    List<Link> links =
-        table.links.stream()
-            .filter(each -> stored.containsKey(each.columns().get(0).name()))
-            .toList();
     return sql.holdsPlain(
         "SELECT EXISTS (SELECT FROM %s t WHERE %s AND %s AND %s)"
             .formatted(
                 table.name,
-                evenIfNull ? "true" : link.present("t"),
+                rows,
                 Quote.all(links, this::leadsNowhere),
                 anonymized && table.anonymizes()
                     ? unrecorded("key", "k.hash = " + KeyedHash.of(table.anonymizedKey("t")))

@@ -21,7 +21,7 @@ sealed interface Link {
 
   /** Whether the file names it. Those of {@link LooseRows} are the only other kind. */
   default boolean listed() {
-    return !columns().get(0).name().startsWith(LooseRows.NAME);
+    return true;
   }
 
   /** Whether each row states its generation for this link, in a column. */
@@ -76,7 +76,12 @@ sealed interface Link {
 
   /** A join to another personal table, whose rows' owners are this table's rows' owners. */
   record Via(
-      PersonalTable table, int number, PersonalTable target, List<Pair> pairs, List<Column> cutBy)
+      PersonalTable table,
+      int number,
+      PersonalTable target,
+      List<Pair> pairs,
+      List<Column> cutBy,
+      boolean listed)
       implements Link {
     public Via {
       pairs = pairs.stream().sorted(Pair.ORDER).toList();
@@ -85,6 +90,11 @@ sealed interface Link {
     @Override
     public List<Column> columns() {
       return pairs.stream().map(Pair::own).toList();
+    }
+
+    /** The target as rules read it. The empty one of {@link LooseRows} needs no view. */
+    String targetRows() {
+      return listed ? target.rows() : target.name;
     }
 
     /** How its keys are recorded. All joins to the same columns share them, later ones too. */

@@ -1,11 +1,16 @@
 package dev.cenotaph.postgres;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a row with its owners when a foreign key sets its join column to null.
@@ -15,7 +20,7 @@ import java.util.stream.IntStream;
  * so the row is hidden, exported and swept like any other whose parent has gone.
  */
 final class LooseRows {
-  static final String NAME = "cenotaph_loose";
+  private static final String NAME = "cenotaph_loose";
 
   private static final Column SUBJECT = Column.added("subject", "text");
   private static final Column GENERATION = Column.added("generation", "bigint");
@@ -28,7 +33,55 @@ final class LooseRows {
    */
   private static final int MOST_PAGES_TO_INDEX = 1000;
 
+  private static final String NEEDS_COLUMN =
+      "has a foreign key that sets %s to null, and takes no column in which such a row could keep"
+          + " its owner. Give the key another action, or name the columns wherever whole rows of the"
+          + " table are copied and list it with \"generation_column\": true. Then attach again";
+
   private LooseRows() {}
+
+  /** Refuses a new join that would lose its rows' owners. One that is attached is a fault. */
+  static void requireColumns(PersonalTable table, Schema.@Nullable Entry was) {
+    for (Link.Via link : table.viaLinks()) {
+      checkArgument(
+          (was != null && was.has(link)) || !losesOwners(table.rule, on(link), link.columns()),
+          "%s %s",
+          table.name,
+          needsColumn(on(link)));
+    }
+  }
+
+  /** They last until an attach, which looks for the rows that were cut loose meanwhile. */
+  static List<StoreFault> faults(Sql sql) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>();
+    for (Schema.Entry entry : Schema.entries(sql)) {
+      for (Map<String, String> join : entry.rule().nulled()) {
+        List<Column> columns =
+            Schema.storedColumns(sql, entry.oid()).values().stream()
+                .filter(column -> join.containsKey(column.name()))
+                .toList();
+        if (losesOwners(entry.rule(), join, columns)) {
+          faults.add(Faults.of(StoreFault.Kind.COPY, entry.name(), needsColumn(join), true));
+        }
+      }
+    }
+    return faults;
+  }
+
+  private static boolean losesOwners(Rule rule, Map<String, String> join, List<Column> columns) {
+    return rule.nulled().contains(join)
+        && !rule.loose().contains(join)
+        && !columns.stream().allMatch(Column::notNull);
+  }
+
+  private static String needsColumn(Map<String, String> join) {
+    return NEEDS_COLUMN.formatted(String.join(", ", join.keySet()));
+  }
+
+  /** Whether a foreign key could set the join's columns to null, when this rule was made. */
+  static boolean isNulled(Link.Via link, Rule rule) {
+    return rule.nulled().contains(on(link));
+  }
 
   /** The joins whose columns a foreign key can set to null, each as the file's {@code on}. */
   static List<Map<String, String>> nulledJoins(Schema schema, PersonalTable table) {
@@ -86,7 +139,8 @@ final class LooseRows {
         table.links.size() + 1,
         nowhere,
         List.of(new Link.Pair(key, key, ValueType.of(key))),
-        List.of(key));
+        List.of(key),
+        false);
   }
 
   static String addColumns(PersonalTable table) {
@@ -159,7 +213,7 @@ final class LooseRows {
   }
 
   /** The link that keeps this one's owners while it is null. */
-  private static Optional<Link.Via> standIn(Link link) {
+  static Optional<Link.Via> standIn(Link link) {
     PersonalTable table = link.table();
     int index = link instanceof Link.Via via ? table.rule.loose().indexOf(on(via)) : -1;
     return index < 0

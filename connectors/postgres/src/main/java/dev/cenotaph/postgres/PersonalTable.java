@@ -148,9 +148,9 @@ final class PersonalTable {
     return judged;
   }
 
-  /** What other tables' rules join. The empty target of {@link LooseRows} needs no view. */
+  /** What other tables' rules join. */
   String rows() {
-    return oid == 0 ? name : object("rows");
+    return object("rows");
   }
 
   /** One of its generated objects. */

@@ -177,8 +177,7 @@ final class RuleChoice {
   private Schema.Entry entry(PostgresConfig.Listed table) throws SQLException {
     Described found = describe(table.name());
     Schema.Entry was = earlier(found.oid, found.name);
-    Map<String, Column> columns =
-        Schema.columns(sql, new long[] {found.oid}).getOrDefault(found.oid, Map.of());
+    Map<String, Column> columns = Schema.storedColumns(sql, found.oid);
     Map<String, String> names = new HashMap<>(Map.of(table.name(), found.name));
     for (PostgresConfig.Via each : table.via()) {
       names.put(each.table(), describe(each.table()).name);

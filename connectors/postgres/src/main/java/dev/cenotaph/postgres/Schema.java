@@ -110,6 +110,11 @@ final class Schema {
     }
   }
 
+  /** Those that the table has now, with none that attach has yet to add. */
+  static Map<String, Column> storedColumns(Sql sql, long oid) throws SQLException {
+    return columns(sql, new long[] {oid}).getOrDefault(oid, Map.of());
+  }
+
   static Map<Long, Map<String, Column>> columns(Sql sql, Object oids) throws SQLException {
     Map<Long, Map<String, Column>> columns = new HashMap<>();
     sql.list(
@@ -237,14 +242,14 @@ final class Schema {
               pairs.add(new Link.Pair(own, other, type));
             });
     int number = table.links.size() + 1;
-    Link.Via uncut = new Link.Via(table, number, target, pairs, List.of());
+    Link.Via uncut = new Link.Via(table, number, target, pairs, List.of(), true);
     if (foreignKeys.stream().anyMatch(key -> key.opposes(uncut))) {
       return uncut;
     }
     // One null cuts a join, and a column such as a tenant's may be part of other links too.
     List<Column> cutBy =
         uncut.columns().stream().filter(own -> !own.notNull() && uses(table, own) == 1).toList();
-    return new Link.Via(table, number, target, pairs, cutBy);
+    return new Link.Via(table, number, target, pairs, cutBy, true);
   }
 
   private static long uses(PersonalTable table, Column column) {

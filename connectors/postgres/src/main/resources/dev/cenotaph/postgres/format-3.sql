@@ -41,6 +41,9 @@ CREATE TABLE cenotaph.judged (
 CREATE INDEX ON cenotaph.judged (relation);
 ALTER TABLE cenotaph.judged REPLICA IDENTITY FULL;
 
+-- The ownerless rows may have null join columns, because a foreign key's action cut them loose.
+ALTER TABLE cenotaph.left_behind ADD nulled boolean NOT NULL DEFAULT false;
+
 -- The search for rows under keys that have changed hands needs no fence, so it runs once.
 ALTER TABLE cenotaph.dating ADD searched boolean NOT NULL DEFAULT false;
 

@@ -159,6 +159,7 @@ class LostParentsTest extends AttachedBank {
     add(
         REVIEWS.formatted("").replace(" REFERENCES accounts ON DELETE SET NULL", ""),
         BY_AUTHOR.formatted(""));
+    sql(app, "DELETE FROM reviews WHERE author IS NULL");
     server.sql(
         "ALTER TABLE reviews ADD FOREIGN KEY (author) REFERENCES accounts ON DELETE SET NULL");
     assertThat(faults()).singleElement().asString().contains("reviews has gained a foreign key");

@@ -77,20 +77,4 @@ class OpenBugsTest extends AttachedBank {
     expectedToFail("known-20", () -> assertThat(delay).isNull());
     assertThat(delay).hasMessageContaining("Waiting");
   }
-
-  @Test
-  void aRowWhoseJoinColumnIsSetToNullIsErasedFromATableThatTakesNoColumns() throws Exception {
-    add(
-        """
-        CREATE TABLE reviews (author text REFERENCES accounts ON DELETE SET NULL, body text);
-        INSERT INTO accounts VALUES ('cy'); INSERT INTO reviews VALUES ('cy', 'by cy')""",
-        """
-        {"name": "public.reviews", "generation_column": false,
-         "via": {"table": "public.accounts", "on": {"author": "customer"}}}""");
-    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
-    erase("cy");
-    List<String> left = server.sql("SELECT body FROM reviews");
-
-    expectedToFail("known-2", () -> assertThat(left).isEmpty());
-  }
 }
