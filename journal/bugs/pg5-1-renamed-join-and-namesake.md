@@ -18,18 +18,17 @@ event trigger matched names without their schemas.
 
 ## Fix
 
-A join that takes another's place in the file takes over its column. The event trigger compares the schema where the statement gives
-one, and passes over a name that a temporary table has.
+`attach` [follows renamed columns](pg5-3-renamed-columns.md). The event trigger compares the schema where the statement gives one, and otherwise resolves
+the name by the caller's search path, which a second event trigger notes.
 
 ## Test
 
-`LostParentsTest.thoughItsJoinColumnHasBeenRenamed` and `droppingANamesakeWaitsForNoReaderOfThePartition`.
+`LostParentsTest.thoughItsJoinColumnHasBeenRenamed`, `droppingANamesakeWaitsForNoReaderOfThePartition` and `norDoesOneThatTheSearchPathSelects`.
 
 ## Cost
 
-None. By reading, a rename that also moves the join in the file's list still keeps the old owner, and a namesake that only the
-caller's `search_path` selects still takes the lock.
+One more event trigger on `ALTER TABLE` and `DROP TABLE`.
 
 ## What failed
 
-Nothing.
+The first fix went by a join's place in the file, and passed over only the names of temporary tables. Tests showed that each left a case open.

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL that takes a database from the state that it is in to what its file describes. */
@@ -27,15 +28,21 @@ final class AttachScript {
   private final PostgresConfig config;
   private final int format;
   private final List<Schema.Entry> earlier;
+  private final List<String> untouched;
+  private final Renames.Followed renamed;
   private final RuleChoice choice;
   private final LeftBehind leftBehind;
 
   /** The format is 0 for a database that is not attached. */
-  AttachScript(Sql sql, PostgresConfig config, int format) throws SQLException {
+  AttachScript(Sql sql, PostgresConfig config, int format, Migration migration)
+      throws SQLException {
     this.sql = sql;
     this.config = config;
     this.format = format;
-    earlier = format == 0 ? List.of() : format == 1 ? format1Tables() : Schema.entries(sql);
+    untouched = migration.untouched();
+    renamed = migration.renames().followedBy(config);
+    earlier =
+        renamed.in(format == 0 ? List.of() : format == 1 ? format1Tables() : Schema.entries(sql));
     choice = new RuleChoice(sql, earlier, format < 2 ? earlier.size() : (int) sql.number(LAST_ID));
     leftBehind = new LeftBehind(sql, format);
   }
@@ -65,15 +72,17 @@ final class AttachScript {
             SET LOCAL cenotaph.changing = on;
 
             """);
-    if (format > 0) {
-      script.append(Sql.resource("lock-tables.sql"));
-    }
+    script.append(
+        TableLocks.on(
+            Stream.concat(
+                Schema.presentNames(earlier), schema.tables.stream().map(table -> table.name))));
     sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));
     if (format > 1) {
       // No agent may have seen the fault that this mends.
       script.append(Surveyor.NOTE_REPAIR + " AND " + Faults.MAY_HOLD_ERASED_ROWS + ";\n");
       script.append(
-          "SELECT cenotaph_private.take_in(relation, id) FROM cenotaph_private.damaged;\n");
+          "SELECT cenotaph_private.take_in(relation, id) FROM cenotaph_private.damaged WHERE relation <> ALL ('{%s}'::oid[]);\n"
+              .formatted(String.join(",", untouched)));
     }
     if (format > 2) {
       script.append(
@@ -93,6 +102,7 @@ final class AttachScript {
         CREATE SCHEMA cenotaph_rules;
 
         """);
+    script.append(renamed.relink());
     for (Impersonal table : impersonal) {
       script.append(
           "INSERT INTO cenotaph.impersonal VALUES (%s, %s);\n"
@@ -116,6 +126,7 @@ final class AttachScript {
         + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
         + """
+        UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
         INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;
         INSERT INTO cenotaph.dating (attached, link, part) SELECT DISTINCT attached, unnest(unstated), t.relation
           FROM cenotaph.taken_in t JOIN cenotaph.attached a ON a.id = attached;
@@ -140,6 +151,7 @@ final class AttachScript {
             "link.sql",
             "judge.sql",
             "tables.sql",
+            "fenced-columns.sql",
             "undated.sql",
             "repair.sql",
             "event-triggers.sql"));

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Puts the fence into a database, and takes it out again. Each is one transaction. */
 public final class Attachment {
@@ -40,15 +41,8 @@ public final class Attachment {
     inTransaction(
         sql -> {
           requireAttached(sql);
-          sql.script(
-              """
-              SET LOCAL client_min_messages = warning; SET LOCAL cenotaph.changing = on;
-              SELECT cenotaph_private.unguard_all()""");
-          sql.run("SELECT cenotaph_private.use_teams_path()");
-          // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
-          sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(migration) + "; END"));
-          sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
-          sql.script(script(sql));
+          Migration done = Migration.run(sql, config, migration);
+          sql.script(new AttachScript(sql, config, FORMAT, done).sql());
           return true;
         });
   }
@@ -58,6 +52,11 @@ public final class Attachment {
     inTransaction(
         sql -> {
           requireAttached(sql);
+          // Each transaction of an agent that is still running locks the state first.
+          sql.script(
+              TableLocks.on(
+                  Stream.concat(
+                      Schema.presentNames(Schema.entries(sql)), Stream.of("cenotaph.state"))));
           sql.script(Sql.resource("detach.sql"));
           return true;
         });
@@ -83,7 +82,8 @@ public final class Attachment {
   }
 
   private String script(Sql sql) throws SQLException, IOException {
-    return new AttachScript(sql, config, format(sql)).sql();
+    int format = format(sql);
+    return new AttachScript(sql, config, format, Migration.none(sql, format)).sql();
   }
 
   static void requireAttached(Sql sql) throws SQLException, IOException {

@@ -47,7 +47,8 @@ final class KeyHistory {
   }
 
   /**
-   * A join whose entry named a column that is gone, and names another in its place, was renamed.
+   * Besides what {@link Renames} has followed, a column that is gone has passed its keys to the one
+   * that a join names in its place.
    */
   Map<String, String> renamed(PersonalTable target) {
     Schema.Entry was = choice.earlier(target.oid, target.name);
@@ -69,7 +70,7 @@ final class KeyHistory {
     was.rule()
         .renamed()
         .forEach((old, later) -> all.putIfAbsent(old, now.getOrDefault(later, later)));
-    all.keySet().removeIf(target::has);
+    schema.joinedColumns(target).forEach(column -> all.remove(column.name()));
     return all;
   }
 

@@ -58,7 +58,7 @@ sealed interface Link {
 
     /** Marks the generations that are kept in {@code cenotaph.key}, for want of a column. */
     String generationKind() {
-      return "generation " + table.id + " " + column.name();
+      return "generation " + table.id + " " + table.rule.firstName(column.name());
     }
 
     /** What such a generation is filed under. */

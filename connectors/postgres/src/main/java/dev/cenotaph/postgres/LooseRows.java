@@ -92,27 +92,6 @@ final class LooseRows {
         .toList();
   }
 
-  /**
-   * A rule's loose joins. One that is no longer listed passes its column to the join in its place.
-   */
-  static List<Map<String, String>> followRenames(Rule was, PersonalTable table) {
-    List<Map<String, String>> before =
-        was.listed().via().stream().map(PostgresConfig.Via::on).toList();
-    List<Map<String, String>> now = table.viaLinks().stream().map(LooseRows::on).toList();
-    return was.loose().stream()
-        .map(
-            join -> {
-              int place = before.indexOf(join);
-              boolean replaced =
-                  !now.contains(join)
-                      && place >= 0
-                      && place < now.size()
-                      && !before.contains(now.get(place));
-              return replaced ? now.get(place) : join;
-            })
-        .toList();
-  }
-
   private static Map<String, String> on(Link.Via link) {
     return link.pairs().stream()
         .collect(toMap(pair -> pair.own().name(), pair -> pair.other().name()));
@@ -171,18 +150,31 @@ final class LooseRows {
         table.viaLinks(), "", link -> link.listed() ? "" : KeyHolders.defineHasRows(link));
   }
 
-  /** The judge's first step. A join that is set again gives the row its new owners alone. */
+  /**
+   * The judge's first step. A join that is set again gives the row its new owners alone. If it is
+   * no longer listed, any link that the row gains does.
+   */
   static String rejoin(PersonalTable table) {
-    return Quote.join(
-        table.links,
-        "",
-        link ->
-            standIn(link)
-                .map(
-                    loose ->
-                        "  IF %s THEN %s := NULL; END IF;\n"
-                            .formatted(link.present("NEW"), keyIn(loose)))
-                .orElse(""));
+    String gainsLink =
+        "TG_OP = 'UPDATE' AND "
+            + Quote.any(
+                table.listedLinks(),
+                link -> "(%s AND NOT %s)".formatted(link.present("NEW"), link.present("OLD")));
+    StringBuilder steps = new StringBuilder();
+    for (Link.Via loose : table.viaLinks()) {
+      if (!loose.listed()) {
+        List<Link> joins =
+            table.listedLinks().stream()
+                .filter(link -> standIn(link).equals(Optional.of(loose)))
+                .toList();
+        steps.append(
+            "  IF %s THEN %s := NULL; END IF;\n"
+                .formatted(
+                    joins.isEmpty() ? gainsLink : Quote.any(joins, link -> link.present("NEW")),
+                    keyIn(loose)));
+      }
+    }
+    return steps.toString();
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.Map;
  *     none.
  * @param kinds those under which the table's join keys have been recorded so far
  * @param renamed the present names of its joined columns, by the names that they had
+ * @param firstNames the names that its subject columns were first attached under, by present ones
  */
 record Rule(
     PostgresConfig.Listed listed,
@@ -34,7 +35,8 @@ record Rule(
     List<Map<String, String>> loose,
     Map<String, ValueType> types,
     List<String> kinds,
-    Map<String, String> renamed) {
+    Map<String, String> renamed,
+    Map<String, String> firstNames) {
   static final String GENERATION = "cenotaph_generation";
   static final Column STAMP = Column.added("cenotaph_since", "bigint");
   static final Column ROW_ID = Column.added("cenotaph_row", "uuid");
@@ -45,22 +47,46 @@ record Rule(
     types = requireNonNullElse(types, Map.of());
     kinds = requireNonNullElse(kinds, List.of());
     renamed = requireNonNullElse(renamed, Map.of());
+    firstNames = requireNonNullElse(firstNames, Map.of());
   }
 
   /** With none of what depends on the other tables. */
   static Rule draft(
       PostgresConfig.Listed listed, Map<String, String> generations, List<String> identity) {
     return new Rule(
-        listed, generations, identity, false, List.of(), List.of(), Map.of(), List.of(), Map.of());
+        listed,
+        generations,
+        identity,
+        false,
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        Map.of(),
+        Map.of());
   }
 
   Rule withListed(PostgresConfig.Listed other) {
-    return new Rule(other, generations, identity, stamped, nulled, loose, types, kinds, renamed);
+    return new Rule(
+        other, generations, identity, stamped, nulled, loose, types, kinds, renamed, firstNames);
   }
 
   Rule withLooseRows(List<Map<String, String>> byKeys, List<Map<String, String>> withColumns) {
     return new Rule(
-        listed, generations, identity, stamped, byKeys, withColumns, types, kinds, renamed);
+        listed,
+        generations,
+        identity,
+        stamped,
+        byKeys,
+        withColumns,
+        types,
+        kinds,
+        renamed,
+        firstNames);
+  }
+
+  String firstName(String subjectColumn) {
+    return firstNames.getOrDefault(subjectColumn, subjectColumn);
   }
 
   /** Whether the column's values are no longer compared and hashed as they were. */

@@ -89,6 +89,7 @@ final class RuleChoice {
     List<Schema.Entry> chosen = new ArrayList<>();
     for (PersonalTable table : draft.tables) {
       Rule rule = table.rule;
+      Schema.Entry was = earlier(table.oid, table.name);
       Map<String, ValueType> types = new TreeMap<>();
       Stream.of(table.judgedColumns(), draft.joinedColumns(table), table.identity())
           .flatMap(Collection::stream)
@@ -107,7 +108,8 @@ final class RuleChoice {
                   rule.loose(),
                   types,
                   history.kinds(table),
-                  history.renamed(table))));
+                  history.renamed(table),
+                  was == null ? Map.of() : was.rule().firstNames())));
     }
     return new Schema(sql, chosen);
   }
@@ -119,7 +121,7 @@ final class RuleChoice {
       Schema.Entry was = earlier(table.oid, table.name);
       List<Map<String, String>> nulled = LooseRows.nulledJoins(draft, table);
       Set<Map<String, String>> loose =
-          new LinkedHashSet<>(was == null ? List.of() : LooseRows.followRenames(was.rule(), table));
+          new LinkedHashSet<>(was == null ? List.of() : was.rule().loose());
       if (!nulled.isEmpty() && mayAddColumns(table.rule.listed())) {
         loose.addAll(nulled);
       }
@@ -232,8 +234,12 @@ final class RuleChoice {
       if (!names.containsKey(subject)) {
         boolean plain = subject.length() <= LONGEST_NAME && subject.matches("\\w+");
         String suffix = plain ? subject : Integer.toHexString(subject.hashCode());
-        names.put(
-            subject, Rule.GENERATION + (names.containsValue(Rule.GENERATION) ? "_" + suffix : ""));
+        String name = Rule.GENERATION + (names.containsValue(Rule.GENERATION) ? "_" + suffix : "");
+        // A renamed column keeps the generation column that has its old name.
+        while (names.containsValue(name)) {
+          name += "_";
+        }
+        names.put(subject, name);
       }
     }
     return names;

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The personal tables, the links that lead from their rows to subjects, and their foreign keys. */
 final class Schema {
@@ -94,6 +95,10 @@ final class Schema {
         row ->
             new Entry(
                 row.getInt(1), row.getLong(2), row.getString(3), Rule.parse(row.getString(4))));
+  }
+
+  static Stream<String> presentNames(List<Entry> entries) {
+    return entries.stream().filter(entry -> !entry.isGone()).map(Entry::name);
   }
 
   /** Read anew for each use, because the team may attach again or change a table at any time. */

@@ -1,6 +1,4 @@
 SET LOCAL cenotaph.changing = on;
--- Each transaction of an agent that is still running locks this first, so the two cannot deadlock.
-LOCK cenotaph.state;
 SELECT cenotaph_private.unguard_all();
 DO $$
 DECLARE

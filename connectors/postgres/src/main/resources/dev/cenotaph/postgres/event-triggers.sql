@@ -1,5 +1,11 @@
 -- Following the team's changes to its tables, inside the statements that make them.
 
+-- The other functions here have a search path of their own, so this runs first, with the caller's.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_path() RETURNS event_trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_catalog.set_config('cenotaph.path', pg_catalog.current_schemas(true)::pg_catalog.text, true);
+END $$;
+
 -- A partition that is dropped or detached takes its keys with it, and runs no trigger. An event trigger
 -- is told which it was only afterwards, so this goes by the names in the statements. Noting too much
 -- does no harm, and the agent looks for ownerless rows after any partition that this has missed.
@@ -9,6 +15,7 @@ DECLARE
   names text[] := ARRAY(SELECT concat(replace(word[1], '""', '"'), lower(word[2]), '.', replace(word[3], '""', '"'), lower(word[4]))
     FROM regexp_matches(statements, '(?:drop\s+table|detach\s+partition)\s([^;]*)', 'gi') statement,
       regexp_matches(statement[1], '(?:(?:"((?:[^"]|"")+)"|([\w$]+))\s*\.\s*)?(?:"((?:[^"]|"")+)"|([\w$]+))', 'g') word);
+  path name[] := nullif(current_setting('cenotaph.path', true), '');
   item record;
 BEGIN
   -- A concurrent detach must take no such lock, so it is left to the agent.
@@ -18,7 +25,9 @@ BEGIN
   FOR item IN WITH RECURSIVE part (id, relation) AS (
         SELECT id, relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relation <> root AND pg_has_role(session_user, relowner, 'MEMBER') AND (nspname || '.' || relname = ANY (names)
-          OR '.' || relname = ANY (names) AND to_regclass(format('pg_temp.%I', relname)) IS NULL)
+          OR '.' || relname = ANY (names) AND (path IS NULL OR nspname = (
+            SELECT s.nspname FROM pg_class same JOIN pg_namespace s ON s.oid = same.relnamespace
+            WHERE same.relname = c.relname AND s.nspname = ANY (path) ORDER BY array_position(path, s.nspname) LIMIT 1)))
         UNION SELECT id, inhrelid::regclass FROM part JOIN pg_inherits ON inhparent = relation)
       SELECT id, relation, inhparent::regclass AS parent, to_regproc('cenotaph_rules.leave_all_' || id) AS note
       FROM part JOIN pg_inherits ON inhrelid = relation LOOP
@@ -100,6 +109,9 @@ BEGIN
   DROP EVENT TRIGGER IF EXISTS cenotaph;
   DROP EVENT TRIGGER IF EXISTS cenotaph_start;
   DROP EVENT TRIGGER IF EXISTS cenotaph_drop;
+  DROP EVENT TRIGGER IF EXISTS cenotaph_path;
+  CREATE EVENT TRIGGER cenotaph_path ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP TABLE')
+  EXECUTE FUNCTION cenotaph_private.note_path();
   CREATE EVENT TRIGGER cenotaph_drop ON sql_drop WHEN TAG IN ('DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
   CREATE EVENT TRIGGER cenotaph_start ON ddl_command_start
@@ -109,6 +121,7 @@ BEGIN
   WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',
     'CREATE TABLE', 'CREATE SCHEMA', 'CREATE POLICY', 'CREATE RULE')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
+  ALTER EVENT TRIGGER cenotaph_path ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph_drop ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph_start ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;

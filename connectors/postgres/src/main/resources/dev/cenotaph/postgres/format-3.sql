@@ -41,6 +41,9 @@ CREATE TABLE cenotaph.judged (
 CREATE INDEX ON cenotaph.judged (relation);
 ALTER TABLE cenotaph.judged REPLICA IDENTITY FULL;
 
+-- The names that cenotaph_private.fenced_columns gave at the attach.
+ALTER TABLE cenotaph.attached ADD fenced_by name[];
+
 -- The ownerless rows may have null join columns, because a foreign key's action cut them loose.
 ALTER TABLE cenotaph.left_behind ADD nulled boolean NOT NULL DEFAULT false;
 

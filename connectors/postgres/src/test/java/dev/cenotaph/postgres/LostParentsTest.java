@@ -243,6 +243,19 @@ class LostParentsTest extends AttachedBank {
   }
 
   @Test
+  void norDoesOneThatTheSearchPathSelects() throws Exception {
+    addSlips();
+    sql(app, "BEGIN; SELECT FROM payments");
+
+    server.sql(
+        """
+        SET lock_timeout = '5s'; CREATE SCHEMA reference; SET search_path = reference, public;
+        CREATE TABLE payments_new (); DROP TABLE payments_new""");
+
+    assertThat(sql(app, "SELECT id FROM payments WHERE id = 55")).hasSize(1);
+  }
+
+  @Test
   void withNoEventTriggerTheyAreAFaultUntilTheyAreDeleted() throws Exception {
     addSlips();
     unwatched("DROP TABLE payments_new");

@@ -56,6 +56,34 @@ class MigrationTest extends AttachedBank {
     assertFails("CE001", app, "INSERT INTO pots VALUES ('" + id + "')");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE pots ALTER id TYPE bigint; ALTER TABLE moves ALTER pot TYPE bigint | ''",
+        "INSERT INTO moves VALUES (3) | moves",
+        "UPDATE visits SET id = 4 | visits",
+        "ALTER TABLE visits ALTER id TYPE int USING id + 1 | visits"
+      })
+  void aReopenedSubjectsRowsAreUndatedOnlyWhereItMayHaveWrittenThem(String migration, String table)
+      throws Exception {
+    addPots("int", "");
+    add(
+        "CREATE TABLE visits (id int PRIMARY KEY, who text)",
+        "{\"name\": \"public.visits\", \"subject\": \"who\", \"generation_column\": false}");
+    fence("cy", 3);
+    sql(
+        app,
+        """
+        BEGIN; SELECT cenotaph.carry('cy', 3); INSERT INTO pots VALUES (3, 'cy', 3);
+        INSERT INTO moves VALUES (3); INSERT INTO visits VALUES (3, 'cy'); COMMIT""");
+
+    new Attachment(config).attachAfter(migration);
+
+    assertThat(String.join(" ", server.sql("SELECT relation FROM cenotaph.undated")))
+        .isEqualTo(table);
+  }
+
   private void addPots(String type, String prefix) throws Exception {
     add(
         """

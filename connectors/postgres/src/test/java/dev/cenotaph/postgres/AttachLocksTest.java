@@ -1,0 +1,93 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.awaitility.Awaitility.await;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * An attach or a detach outlasts apps that take tables in opposite orders, and ends none of them.
+ */
+class AttachLocksTest extends AttachedBank {
+  private volatile boolean busy = true;
+
+  @ParameterizedTest
+  @CsvSource({"again, 5000", "migration, 2000", "first, 2000", "detach, 2000"})
+  void noAppIsEndedForADeadlock(String how, long busyMs) throws Exception {
+    store.close();
+    Attachment attachment = new Attachment(config);
+    if (how.equals("first")) {
+      attachment.detach();
+    }
+    List<Future<?>> apps =
+        List.of(takeInTurn("accounts", "notes"), takeInTurn("notes", "accounts"));
+
+    Future<?> change =
+        start(
+            () -> {
+              switch (how) {
+                case "migration" -> attachment.attachAfter("SELECT");
+                case "detach" -> attachment.detach();
+                default -> attachment.attach();
+              }
+              return true;
+            });
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                change.isDone()
+                    || !server.sql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+    Thread.sleep(busyMs);
+    busy = false;
+
+    for (Future<?> each : apps) {
+      each.get(1, MINUTES);
+    }
+    change.get(1, MINUTES);
+  }
+
+  /**
+   * As when its snapshot is old, and it asks over the fence's link. The server sees no deadlock.
+   */
+  @Test
+  void itLetsGoForAnAppThatWaitsForASecondConnection() throws Exception {
+    sql(app, "BEGIN; LOCK accounts IN ACCESS SHARE MODE");
+    Future<?> attach = waiting(connect("postgres"), new Attachment(config).plan());
+
+    server.sql("SELECT FROM accounts");
+    sql(app, "COMMIT");
+
+    attach.get(1, MINUTES);
+  }
+
+  private Future<?> takeInTurn(String first, String second) throws SQLException {
+    Connection client = connect("app");
+    String transaction =
+        "BEGIN; LOCK %s IN ACCESS SHARE MODE; SELECT pg_sleep(0.03); LOCK %s IN ACCESS SHARE MODE; COMMIT"
+            .formatted(first, second);
+    return start(
+        () -> {
+          while (busy) {
+            sql(client, transaction);
+          }
+          return true;
+        });
+  }
+
+  private static Future<?> start(Callable<?> work) {
+    FutureTask<?> task = new FutureTask<>(work);
+    new Thread(task).start();
+    return task;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.participant.Target;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new name for a column changes whose no row is, nor which side of an erasure it is from. */
+class RenamedColumnsTest extends AttachedBank {
+  private static final String TRADES =
+      """
+      {"name": "public.trades", "via": [{"table": "public.accounts", "on": {"%s": "customer"}},
+        {"table": "public.accounts", "on": {"%s": "customer"}}]}""";
+  private static final String GIFTS =
+      """
+      {"name": "public.gifts", "subject": ["%s", "%s"], "generation_column": %b}""";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void joinsThatAlsoChangePlacesKeepTheirOwnLooseRows(boolean atAttach) throws Exception {
+    addTrades();
+    migrate(
+        "ALTER TABLE trades RENAME buyer TO payer; ALTER TABLE trades RENAME seller TO payee",
+        TRADES.formatted("payee", "payer"),
+        atAttach);
+    sql(app, "UPDATE trades SET payer = 'ed'");
+
+    assertThat(store.list("cy", "", 9).getRowsList()).isEmpty();
+    erase("ed");
+    assertThat(sql(app, "SELECT id FROM trades")).containsExactly("1");
+    erase("di");
+    assertThat(server.sql("TABLE trades")).isEmpty();
+  }
+
+  @Test
+  void aJoinThatIsReplacedLetsGoOfARowThatGetsANewOwner() throws Exception {
+    addTrades();
+    migrate(
+        "ALTER TABLE trades DROP buyer, ADD payer text", TRADES.formatted("seller", "payer"), true);
+    assertThat(store.list("cy", "", 9).getRowsList()).hasSize(1);
+
+    sql(app, "UPDATE trades SET payer = 'ed'");
+
+    assertThat(store.list("cy", "", 9).getRowsList()).isEmpty();
+    assertThat(store.list("di", "", 9).getRowsList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aReopenedSubjectsRowsStayNew(boolean generationColumn, boolean atAttach) throws Exception {
+    add(
+        "CREATE TABLE gifts (gone int, id int PRIMARY KEY, sender text, receiver text); ALTER TABLE gifts DROP gone",
+        GIFTS.formatted("sender", "receiver", generationColumn));
+    reopenCy();
+    giveCyTwoGifts(generationColumn);
+
+    migrate(
+        "ALTER TABLE gifts RENAME sender TO giver; ALTER TABLE gifts RENAME receiver TO taker; ALTER TABLE gifts RENAME id TO n",
+        GIFTS.formatted("taker", "giver", generationColumn),
+        atAttach);
+    assertCyHasTwoGifts();
+
+    migrate(
+        "ALTER TABLE gifts RENAME giver TO x; ALTER TABLE gifts RENAME taker TO giver; ALTER TABLE gifts RENAME x TO taker",
+        "",
+        atAttach);
+    assertCyHasTwoGifts();
+  }
+
+  @Test
+  void rowsThatWereUndatedCanStillBeCalledNew() throws Exception {
+    reopenCy();
+    add(
+        "CREATE TABLE gifts (n int, sender text, receiver text); INSERT INTO gifts VALUES (1, 'cy', NULL), (2, NULL, 'cy')",
+        GIFTS.formatted("sender", "receiver", true));
+    migrate(
+        "ALTER TABLE gifts RENAME receiver TO taker",
+        GIFTS.formatted("sender", "taker", true),
+        true);
+    assertThat(sql(app, "SELECT n FROM gifts")).isEmpty();
+
+    server.sql("SELECT cenotaph.rows_are_new('gifts', 'cy')");
+
+    assertCyHasTwoGifts();
+  }
+
+  @Test
+  void aColumnThatIsPutAsideForOneOfItsNameIsNotFollowed() throws Exception {
+    add(
+        "CREATE TABLE gifts (n int, sender text, receiver text)",
+        GIFTS.formatted("sender", "receiver", true));
+    reopenCy();
+    giveCyTwoGifts(true);
+
+    migrate(
+        "ALTER TABLE gifts RENAME receiver TO was; ALTER TABLE gifts ADD receiver text; UPDATE gifts SET receiver = was",
+        "",
+        true);
+
+    assertCyHasTwoGifts();
+  }
+
+  @Test
+  void aJoinedRowStaysNewAndAnErasedKeyStaysKnownWhenBothSidesAreRenamed() throws Exception {
+    String entries =
+        """
+        {"name": "public.pots", "subject": "who"},
+        {"name": "public.moves", "via": {"table": "public.pots", "on": {"%s": "%s", "%s": "%s"}}}""";
+    add(
+        """
+        CREATE TABLE pots (a int, b int, who text); CREATE TABLE moves (c int, d int);
+        INSERT INTO pots VALUES (1, 2, 'cy'); INSERT INTO moves VALUES (1, 2)""",
+        entries.formatted("c", "a", "d", "b"));
+    reopenCy();
+    sql(app, "INSERT INTO pots VALUES (3, 4, 'cy', 3); INSERT INTO moves VALUES (3, 4)");
+
+    migrate(
+        """
+        ALTER TABLE pots RENAME a TO z; ALTER TABLE pots RENAME b TO y;
+        ALTER TABLE moves RENAME c TO w; ALTER TABLE moves RENAME d TO x""",
+        entries.formatted("w", "z", "x", "y"),
+        false);
+
+    assertThat(sql(app, "SELECT w FROM moves")).containsExactly("3");
+    assertFails("CE001", app, "INSERT INTO moves VALUES (1, 2)");
+  }
+
+  private void addTrades() throws Exception {
+    add(
+        """
+        CREATE TABLE trades (buyer text REFERENCES accounts ON DELETE SET NULL, seller text REFERENCES accounts ON DELETE SET NULL, id int);
+        INSERT INTO accounts VALUES ('cy'), ('di'), ('ed'); INSERT INTO trades VALUES ('cy', 'di', 1)""",
+        TRADES.formatted("buyer", "seller"));
+    sql(app, "DELETE FROM accounts WHERE customer IN ('cy', 'di')");
+  }
+
+  private void reopenCy() throws Exception {
+    erase("cy");
+    fence("cy", 3);
+  }
+
+  private void giveCyTwoGifts(boolean generationColumn) throws Exception {
+    sql(
+        app,
+        generationColumn
+            ? "INSERT INTO gifts VALUES (1, 'cy', NULL, 3, 1), (2, NULL, 'cy', 1, 3)"
+            : "BEGIN; SELECT cenotaph.carry('cy', 3); INSERT INTO gifts VALUES (1, 'cy', NULL), (2, NULL, 'cy'); COMMIT");
+  }
+
+  private void assertCyHasTwoGifts() throws Exception {
+    assertThat(server.sql("SELECT subject FROM cenotaph.undated")).isEmpty();
+    assertThat(store.engine().sweep(List.of(new Target("cy", 2)), 9)).containsOnly(0);
+    assertThat(sql(app, "SELECT n FROM gifts")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  private void migrate(String statements, String entries, boolean atAttach) throws Exception {
+    if (atAttach) {
+      config = listing(entries);
+      new Attachment(config).attachAfter(statements);
+    } else {
+      add(statements, entries);
+    }
+  }
+}
