@@ -65,7 +65,7 @@ class AttachLocksTest extends AttachedBank {
     sql(app, "BEGIN; LOCK accounts IN ACCESS SHARE MODE");
     Future<?> attach = waiting(connect("postgres"), new Attachment(config).plan());
 
-    server.sql("SELECT FROM accounts");
+    server.sql("SELECT customer FROM accounts");
     sql(app, "COMMIT");
 
     attach.get(1, MINUTES);
