@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.participant.barrier.Witness;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Mark;
@@ -25,6 +26,11 @@ public interface FenceSource {
   /** The mark that a copy which is not running would give. */
   static Mark savedMark(Disk spool, Identity copy) throws IOException {
     return Witness.savedIn(spool, copy);
+  }
+
+  /** The same for its pause and limit. */
+  static Directives savedOrders(Disk spool, Identity copy) {
+    return OrderMemory.KIND.load(spool, copy);
   }
 
   /** The part of a reply that the fence log alone gives. */

@@ -328,6 +328,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private void advance() {
     parts.loop.checkOnLoop();
     parts.contact.update(parts.barrier.passed());
+    parts.orders.heard(parts.barrier.directives());
     Condition now = assess();
     if (now != condition) {
       condition = now;

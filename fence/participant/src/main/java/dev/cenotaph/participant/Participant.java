@@ -224,6 +224,7 @@ public final class Participant implements FenceSource {
     return reply
         .setFrom(identity.incarnation().setNumber(status().incarnation()))
         .setKnown(parts.shard.known())
+        .setOrders(parts.orders.known())
         .setBootId(parts.bootId)
         .setMark(parts.witness.mark())
         .setLeaseMs(parts.lease.lengthMs())

@@ -39,6 +39,7 @@ final class Wiring {
   final Contact contact;
   final Barrier barrier;
   final ShardView shard;
+  final OrderMemory orders;
   final Relay relay;
   final Witness witness;
   final DivergenceWatch divergence;
@@ -84,6 +85,7 @@ final class Wiring {
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
     barrier = new Barrier(loop, link, fences, pacer, lease, node);
     shard = new ShardView(identity, env, this);
+    orders = new OrderMemory(loop, identity, env);
     relay = new Relay(barrier, fences, env.metrics());
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);

@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -108,6 +109,19 @@ class ShardChannelTest extends Scenario {
 
     assertThat(node.fenceCopy(0, 0).getKnown().getStatesList())
         .containsExactly(states.get(2), states.get(0));
+  }
+
+  @Test
+  void andTheLastPauseAndLimit() {
+    Directives paused =
+        Directives.newBuilder().setVersion(3).setPaused(true).setRowsPerS(7).build();
+    authority.directives = paused;
+    pass(5000);
+    authority.directives = Directives.getDefaultInstance();
+
+    restartUnopened();
+
+    assertThat(node.fenceCopy(0, 0).getOrders()).isEqualTo(paused);
   }
 
   private static ShardState replicated(long version, int... inSync) {

@@ -70,6 +70,7 @@ final class AgentFences implements FenceSource {
     }
     return FenceSource.page(atRest, after, limit)
         .setFrom(identity.incarnation())
+        .setOrders(FenceSource.savedOrders(new FolderDisk(spoolFolder), identity))
         .setMark(Io.call(() -> FenceSource.savedMark(new FolderDisk(spoolFolder), identity)))
         .build();
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.util.Collections;
@@ -24,6 +25,11 @@ interface Chain {
   /** Who asked for each of these entries, as far as the copy knows. */
   default List<Intent> intents(long after, int count) {
     return Collections.nCopies(count, Merge.unknown());
+  }
+
+  /** The last pause and limit that a store node has heard of. */
+  default Directives orders() {
+    return Directives.getDefaultInstance();
   }
 
   default long length() {

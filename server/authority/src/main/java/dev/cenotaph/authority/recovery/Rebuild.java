@@ -154,7 +154,7 @@ final class Rebuild {
     deferred.forEach(holds::defer);
     Maps.filterKeys(spared, subject -> !state.view().subject(subject).getErased())
         .forEach(holds::spare);
-    new SurvivingOrders(state, forks, notes).repeat();
+    new SurvivingOrders(state, forks, histories.stores(), notes).repeat();
     return longest;
   }
 

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
 import dev.cenotaph.authority.state.CopyId;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.FenceCopyGrpc;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
@@ -46,6 +47,11 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
   /** The authority's numbers that the node has kept. */
   LongStream numbers() {
     return LongStream.of(status.getMark().getNumber(), status.getTokenList().getVersion());
+  }
+
+  @Override
+  public Directives orders() {
+    return status.getOrders();
   }
 
   @Override

@@ -5,20 +5,26 @@ import static java.util.Objects.requireNonNull;
 import static java.util.function.BinaryOperator.maxBy;
 
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Directives;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Repeats what operators ordered for stores in histories that the state does not continue. A
- * retirement in any of them stands. Of the pauses and of the limits, a store's latest stands.
+ * retirement in any of them stands. Of the pauses and of the limits, a store's latest stands, and
+ * its own nodes may be the only ones that know of it.
  */
-record SurvivingOrders(Image state, List<Image> forks, List<String> notes) {
+record SurvivingOrders(
+    Image state, List<Image> forks, List<? extends Chain> nodes, List<String> notes) {
   private static final String BY = "recovery";
 
   private record Target(String store, SweepControl.KindCase kind) {}
@@ -35,6 +41,38 @@ record SurvivingOrders(Image state, List<Image> forks, List<String> notes) {
       retire();
       steerSweeps();
     }
+    state.view().storesInService().forEach(this::askNodes);
+  }
+
+  /** A node is believed only about its own store, whose sweeps it could hold up anyway. */
+  private void askNodes(String store) {
+    long latestOnDisk =
+        Stream.concat(Stream.of(state), forks.stream())
+            .mapToLong(image -> directives(image.asLoaded(), store).getVersion())
+            .max()
+            .orElseThrow();
+    nodes.stream()
+        .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
+        .map(Chain::orders)
+        .filter(heard -> heard.getVersion() > latestOnDisk)
+        .max(comparingLong(Directives::getVersion))
+        .ifPresent(heard -> follow(store, heard));
+  }
+
+  private void follow(String store, Directives heard) {
+    Directives now = directives(state.view(), store);
+    SweepControl.Builder control = SweepControl.newBuilder().setStore(store);
+    if (heard.getPaused() != now.getPaused()) {
+      apply(new Order(control.setPaused(heard.getPaused()).build(), System.currentTimeMillis()));
+    }
+    if (heard.getRowsPerS() != now.getRowsPerS()) {
+      apply(
+          new Order(control.setRowsPerS(heard.getRowsPerS()).build(), System.currentTimeMillis()));
+    }
+  }
+
+  private static Directives directives(View view, String store) {
+    return view.directives(store + "-0");
   }
 
   private void retire() {
@@ -66,15 +104,20 @@ record SurvivingOrders(Image state, List<Image> forks, List<String> notes) {
         (target, order) -> {
           if (!order.equals(own.get(target))
               && state.view().storesInService().contains(target.store)) {
-            // It keeps its time, so that it outranks no later order if the recovery is redone.
-            state.apply(
-                Change.newBuilder()
-                    .setBy(BY)
-                    .setAgreedAtMs(order.atMs)
-                    .setControl(Control.newBuilder().setSweeps(order.control)));
-            notes.add("A later order for %s's sweeps is in force again.".formatted(target.store));
+            apply(order);
           }
         });
+  }
+
+  /** It keeps its time, so that it outranks no later order if the recovery is redone. */
+  private void apply(Order order) {
+    state.apply(
+        Change.newBuilder()
+            .setBy(BY)
+            .setAgreedAtMs(order.atMs)
+            .setControl(Control.newBuilder().setSweeps(order.control)));
+    notes.add(
+        "A later order for %s's sweeps is in force again.".formatted(order.control.getStore()));
   }
 
   /** Within one history the last event counts, whatever its clocks said. */

@@ -124,8 +124,29 @@ class SurvivingOrdersTest {
     Result result = found.store("ledger-0", now).backup(backup).recover();
 
     assertThat(result.state().view().subject("ann").getErased()).isTrue();
-    boolean paused = directives(result).getPaused();
-    KnownBug.expectedToFail("recovery-limits", () -> assertThat(paused).isTrue());
+    assertThat(directives(result).getPaused()).isTrue();
+    assertThat(result.state().view().directives("notes-0").getPaused()).isFalse();
+  }
+
+  @Test
+  void soAreTheirResumptionAndLimitThoughANodeIsBehind() throws IOException {
+    Timeline backup = order(now, ledger().setPaused(true)).copy();
+    found.store("ledger-1", order(now, ledger().setRowsPerS(5)));
+    order(order(now, ledger().setPaused(false)), ledger().setRowsPerS(70));
+
+    Result result = found.store("ledger-0", now).backup(backup).recover();
+
+    assertThat(directives(result).getPaused()).isFalse();
+    assertThat(directives(result).getRowsPerS()).isEqualTo(70);
+  }
+
+  @Test
+  void aStoreThatMissedThePauseDoesNotEndIt() throws IOException {
+    found.store("ledger-0", order(now, ledger().setRowsPerS(5)));
+
+    Result result = found.backup(order(now, ledger().setPaused(true))).recover();
+
+    assertThat(directives(result).getPaused()).isTrue();
   }
 
   private static SweepControl.Builder ledger() {

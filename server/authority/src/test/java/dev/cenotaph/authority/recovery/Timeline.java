@@ -19,6 +19,7 @@ import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Mark;
@@ -278,6 +279,11 @@ final class Timeline implements AutoCloseable {
   }
 
   private record Store(String name, View view) implements Chain {
+    @Override
+    public Directives orders() {
+      return view.directives(name);
+    }
+
     @Override
     public LogHead head() {
       return view.head();

@@ -1,0 +1,36 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.Directives;
+
+/** The last pause and limit that a copy has heard of, for a recovery of the authority. */
+final class OrderMemory {
+  static final Remembered.Kind<Directives> KIND =
+      new Remembered.Kind<>("orders", 1, Directives.parser());
+
+  private final Remembered<Directives> orders;
+
+  /** Reads the disk. */
+  OrderMemory(Loop loop, Identity identity, Environment env) {
+    orders = new Remembered<>(KIND, loop, identity, env);
+  }
+
+  /** Any thread may call. */
+  Directives known() {
+    return orders.get();
+  }
+
+  /** Gate loop only. */
+  void heard(Directives now) {
+    Directives old = orders.get();
+    if (now.getVersion() > old.getVersion()) {
+      orders.set(
+          Directives.newBuilder()
+              .setVersion(now.getVersion())
+              .setPaused(now.getPaused())
+              .setRowsPerS(now.getRowsPerS())
+              .build(),
+          now.getPaused() != old.getPaused() || now.getRowsPerS() != old.getRowsPerS());
+    }
+  }
+}
