@@ -30,7 +30,7 @@ record AuditTrail(Authority authority, AuditLog audit) {
     return switch (log) {
       case REGISTRY ->
           subject.isEmpty()
-              ? Entry.ofRegistry(Calls.await(authority.stores())).stream()
+              ? Entry.ofRegistry(Calls.await(authority.registry())).stream()
                   .skip(after)
                   .limit(limit)
                   .toList()

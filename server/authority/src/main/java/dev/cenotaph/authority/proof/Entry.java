@@ -5,7 +5,7 @@ import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.authority.audit.v1.StoredAction;
 import dev.cenotaph.authority.state.Act;
-import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Json;
@@ -14,7 +14,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,22 +68,14 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
   }
 
   /** Every registration and retirement, in the order in which they were applied. */
-  public static List<Entry> ofRegistry(List<StoreStatus> stores) {
-    record Change(String type, String store, StoreStatus.Decision decision) {}
-    List<Change> changes = new ArrayList<>();
-    for (StoreStatus store : stores) {
-      changes.add(new Change("store_registered", store.name(), store.registered()));
-      if (store.retired() != null) {
-        changes.add(new Change("store_retired", store.name(), store.retired()));
-      }
-    }
-    changes.sort(Comparator.comparingLong(change -> change.decision().revision()));
+  public static List<Entry> ofRegistry(List<RegistryLine> lines) {
     List<Entry> entries = new ArrayList<>();
-    for (Change change : changes) {
+    for (RegistryLine line : lines) {
+      String type = line.getRetired() ? "store_retired" : "store_registered";
       entries.add(
-          start(entries.size() + 1L, change.type(), null, change.decision().atMs())
-              .with("store", change.store())
-              .with("by", change.decision().by())
+          start(entries.size() + 1L, type, null, line.getAtMs())
+              .with("store", line.getStore())
+              .with("by", line.getBy())
               .in(Log.REGISTRY));
     }
     return entries;

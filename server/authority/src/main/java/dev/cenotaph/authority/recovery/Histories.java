@@ -10,6 +10,7 @@ import dev.cenotaph.authority.recovery.Steps.Step;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ControlView;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Event;
@@ -152,7 +153,7 @@ record Histories(
         && image.era() == Collections.max(lastTerms.keySet())
         && image.fenceEnd().term() >= recovered.lastTermIn(image.era())
         && !putBack(image)
-        && !recovered.hasRegistryOf(image, Integer.MAX_VALUE)
+        && !recovered.registryBeginsWith(RegistryLines.of(image.asLoaded()))
         && !askedAgain(recovered);
   }
 

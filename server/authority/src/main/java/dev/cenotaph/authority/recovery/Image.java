@@ -3,14 +3,11 @@ package dev.cenotaph.authority.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.audit.FreshKey;
-import dev.cenotaph.authority.audit.v1.Checkpoint;
-import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Machine;
@@ -19,6 +16,7 @@ import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
@@ -26,6 +24,7 @@ import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.core.Io;
@@ -158,34 +157,39 @@ final class Image implements Chain, Closeable {
     return era == era() ? fenceEnd.term() : view().controls().saved().getLastTermsOrDefault(era, 0);
   }
 
-  /** Whether a merged state shows the registrations and requesters that this image signed. */
+  /** Whether a merged state can show the registrations and requesters that this image signed. */
   boolean signedWhatIsIn(Image state) {
-    Checkpoint last = trail().notes().lastCheckpoint();
-    int signed = (int) Log.REGISTRY.sealedBy(last);
-    long fences = Log.FENCES.sealedBy(last);
+    long fences = Log.FENCES.sealedBy(trail().notes().lastCheckpoint());
     if (firstRenamed <= fences) {
       return false;
     }
     long shown = Math.min(fences, sharedWith(state));
     for (long after = 0; after < shown; after += PAGE) {
-      int count = (int) Math.min(PAGE, shown - after);
-      if (Streams.zip(
-              intents(after, count).stream(),
-              state.intents(after, count).stream(),
-              (own, now) -> Merge.isUnknown(own) && !own.equals(now))
-          .anyMatch(changed -> changed)) {
+      long count = Math.min(PAGE, shown - after);
+      if (!view().acts(after, count).equals(state.view().acts(after, count))) {
         return false;
       }
     }
-    return state.hasRegistryOf(this, signed);
+    List<RegistryLine> there = RegistryLines.of(state.view());
+    return signedRegistry().stream().allMatch(line -> RegistryLines.tellsOf(there, line));
   }
 
-  /** Whether its registry begins with the first lines of another's, as that was loaded. */
-  boolean hasRegistryOf(Image other, int lines) {
-    List<Entry> theirs = Entry.ofRegistry(other.asLoaded().stores());
-    int count = Math.min(lines, theirs.size());
-    return Iterables.elementsEqual(
-        theirs.subList(0, count), Iterables.limit(Entry.ofRegistry(view().stores()), count));
+  /** Has the audit trail show the registry as another image signed it. */
+  void showRegistryOf(Image other) {
+    List<RegistryLine> signed = other.signedRegistry();
+    if (!registryBeginsWith(signed)) {
+      salvage(Salvage.newBuilder().addAllRegistryLines(signed));
+    }
+  }
+
+  boolean registryBeginsWith(List<RegistryLine> lines) {
+    return Iterables.elementsEqual(lines, Iterables.limit(RegistryLines.of(view()), lines.size()));
+  }
+
+  private List<RegistryLine> signedRegistry() {
+    return RegistryLines.of(asLoaded()).stream()
+        .limit(Log.REGISTRY.sealedBy(trail().notes().lastCheckpoint()))
+        .toList();
   }
 
   /** How many of its fences have no known requester. */

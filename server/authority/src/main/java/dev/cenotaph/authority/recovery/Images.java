@@ -59,7 +59,7 @@ final class Images implements Closeable {
     return takenAtMs;
   }
 
-  /** Adds an empty image, for use when every other image is overruled. */
+  /** Adds an empty image, for use when every other image is overruled or has signed other lines. */
   Image addEmpty() {
     add("nothing", () -> raft("nothing"));
     return opened.get(opened.size() - 1);

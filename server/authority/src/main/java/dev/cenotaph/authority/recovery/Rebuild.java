@@ -33,6 +33,7 @@ final class Rebuild {
   private final List<Image> standing;
   private final List<String> notes = new ArrayList<>();
   private final Doubts doubts;
+  private final Supplier<Image> empty;
   private final List<? extends Mirrored> mirrors;
 
   private final List<Tail> tails = new ArrayList<>();
@@ -57,6 +58,7 @@ final class Rebuild {
       Supplier<Image> empty) {
     this.mirrors = mirrors;
     this.overruled = overruled;
+    this.empty = empty;
     doubts = new Doubts(ruling, notes);
     for (Image disk : found.unvouched()) {
       long firstSpared = doubts.tail(disk, found.committedThrough(disk, mirrors));
@@ -209,7 +211,8 @@ final class Rebuild {
 
   /**
    * Gives the image whose audit trail now holds every other's events. Its checkpoints are the ones
-   * that stay, so it is one whose signed lines the merged state still shows, if there is one.
+   * that stay, so it is one whose signed lines the merged state can show. If there is none, a new
+   * chain begins.
    */
   Image mergeAuditTrails() {
     List<Image> candidates = new ArrayList<>(List.of(state));
@@ -220,10 +223,12 @@ final class Rebuild {
       bestOfEra.merge(image.era(), image, maxBy(sound.thenComparing(Image::auditEnd)));
     }
     // A recovery that is being redone has the highest indexes, and has signed next to nothing.
-    Image audit =
+    Image best =
         Collections.max(
             bestOfEra.values(),
             sound.thenComparingLong(image -> image.trail().notes().lastCheckpoint().getNumber()));
+    Image audit = best.signedWhatIsIn(state) ? best : empty.get();
+    state.showRegistryOf(audit);
     histories.images().stream()
         .map(image -> image.trail().notes().lastCheckpoint())
         .distinct()

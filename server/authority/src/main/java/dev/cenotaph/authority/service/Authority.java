@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.SubjectChange;
@@ -76,6 +77,9 @@ public interface Authority {
 
   /** Every store ever registered, in that order. */
   CompletableFuture<List<StoreStatus>> stores();
+
+  /** Their registrations and retirements, for the audit trail. */
+  CompletableFuture<List<RegistryLine>> registry();
 
   /**
    * Makes a store pending for every open and later erasure. A conflict if the name was retired, or

@@ -5,11 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
@@ -164,6 +166,11 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<List<StoreStatus>> stores() {
     return access.read(View::stores);
+  }
+
+  @Override
+  public CompletableFuture<List<RegistryLine>> registry() {
+    return access.read(RegistryLines::of);
   }
 
   @Override

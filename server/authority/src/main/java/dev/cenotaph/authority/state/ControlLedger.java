@@ -7,6 +7,7 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.authority.state.v1.SavedControls;
@@ -61,6 +62,7 @@ final class ControlLedger {
   private final Map<String, Deliveries> deliveries = new TreeMap<>();
   private final Map<String, String> newcomers;
   private final Map<Long, Long> lastTerms;
+  private List<RegistryLine> registryLines;
   private long audited;
   private long reopenings;
   private long recoveredIn;
@@ -81,6 +83,7 @@ final class ControlLedger {
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     newcomers = new TreeMap<>(saved.getNewcomersMap());
     lastTerms = new TreeMap<>(saved.getLastTermsMap());
+    registryLines = saved.getRegistryLinesList();
     audited = saved.getAudited();
     reopenings = saved.getReopenings();
     recoveredIn = saved.getRecoveredIn();
@@ -122,6 +125,7 @@ final class ControlLedger {
               .putAllNewcomers(newcomers)
               .setRecoveredIn(recoveredIn)
               .putAllLastTerms(lastTerms)
+              .addAllRegistryLines(registryLines)
               .setMark(mark)
               .setSealKey(seals.key())
               .setRecoveredWithKey(recoveredWithKey)
@@ -213,6 +217,9 @@ final class ControlLedger {
     found.getRequestsList().forEach(request -> holds.adopt(request, intent));
     tokens.adopt(found.getTokensList(), revision);
     newcomers.putAll(found.getNewcomersMap());
+    if (found.getRegistryLinesCount() > 0) {
+      registryLines = found.getRegistryLinesList();
+    }
     view = null;
   }
 

@@ -3,14 +3,15 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.recovery.Survivors.Result;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.authority.state.v1.SweepControl;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Directives;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,14 +107,44 @@ class SurvivingOrdersTest {
         Change.newBuilder().setRegister(Register.newBuilder().setStore("cache").setShards(1));
     Result first = found.backup(now.copy().apply(add)).recover();
     first.state().apply(Change.newBuilder().setBy("olga").setRetire("notes"));
-    now.apply(add).erase("ann");
-    var signed = now.view().stores().stream().map(StoreStatus::registered).toList();
+    now.apply(add).erase("ann").checkpoint("aaaa");
+    List<RegistryLine> signed = RegistryLines.of(now.view());
 
-    View second = found.disk("a", first).backup(now).recover().state().view();
+    Result second = found.disk("a", first).backup(now).recover();
 
-    assertThat(second.storesInService()).containsExactlyInAnyOrder("ledger", "cache");
-    var shown = second.stores().stream().map(StoreStatus::registered).toList();
-    KnownBug.expectedToFail("ops3-6", () -> assertThat(shown).isEqualTo(signed));
+    assertThat(second.state().view().storesInService())
+        .containsExactlyInAnyOrder("ledger", "cache");
+    assertThat(second.audit().name()).isEqualTo("backup");
+    assertThat(RegistryLines.of(second.state().view()))
+        .hasSize(4)
+        .startsWith(signed.toArray(RegistryLine[]::new));
+  }
+
+  @Test
+  void orHasErasedSomeoneAndLacksARetirement() throws IOException {
+    Timeline first = now.copy().recover().register("late").erase("bo");
+    now.register("cache").apply(Change.newBuilder().setRetire("notes")).checkpoint("aaaa");
+    List<RegistryLine> signed = RegistryLines.of(now.view());
+
+    Result second = found.disk("a", first.register("cache")).backup(now).recover();
+    Result third = found.disk("a", second).recover();
+
+    assertThat(third.audit().trail().notes().lastCheckpoint().getNumber()).isOne();
+    assertThat(RegistryLines.of(third.state().view()))
+        .hasSize(5)
+        .startsWith(signed.toArray(RegistryLine[]::new));
+  }
+
+  @Test
+  void aNewChainBeginsIfEachSourceHasSignedALineThatIsNotShown() throws IOException {
+    Timeline first = now.copy().recover();
+    first.apply(Change.newBuilder().setRetire("notes")).recoverFence("ann").checkpoint("bbbb");
+    now.apply(Change.newBuilder().setRetire("ledger")).erase("ann").checkpoint("aaaa");
+
+    Result second = found.disk("a", first).backup(now).recover();
+
+    assertThat(second.audit().trail().notes().lastCheckpoint().getNumber()).isZero();
+    assertThat(second.notes()).filteredOn(note -> note.contains("ends there")).hasSize(2);
   }
 
   @Test

@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.Batches;
 import dev.cenotaph.authority.audit.v1.Note;
-import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Machine;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
@@ -26,7 +26,6 @@ import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +154,18 @@ final class Timeline implements AutoCloseable {
     return control(Control.newBuilder().setCancel(holds().requestsOf(subject).last()));
   }
 
+  /** A subject's first erasure, as a recovery takes it from a store. */
+  Timeline recoverFence(String subject) {
+    Command.Builder command = Command.newBuilder().setFormat(FenceState.FORMAT);
+    command
+        .addChangesBuilder()
+        .setBy(Merge.UNKNOWN)
+        .getRecoveredBuilder()
+        .addFences(Fence.newBuilder().setSubject(subject).setGeneration(2));
+    log(command.build().toByteString());
+    return this;
+  }
+
   Timeline register(String store) {
     return apply(
         Change.newBuilder().setRegister(Register.newBuilder().setStore(store).setShards(1)));
@@ -182,13 +193,13 @@ final class Timeline implements AutoCloseable {
     return note(note);
   }
 
-  /** The audit log's first checkpoint. */
+  /** The audit log's first checkpoint, which signs the registry and the fences. */
   Timeline checkpoint(String hash) {
     Note.Builder note = Note.newBuilder();
     note.getCheckpointBuilder()
         .getCheckpointBuilder()
         .setNumber(1)
-        .addAllPositions(Collections.nCopies(Log.values().length, 0L))
+        .addAllPositions(List.of((long) RegistryLines.of(view).size(), view.position(), 0L, 0L))
         .setHash(ByteString.fromHex(hash));
     return note(note);
   }

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -60,7 +61,7 @@ public final class AuthorityProcess implements Endpoint {
           all.reached(view);
           acts.extend(Lists.transform(view.acts(acts.position(), Integer.MAX_VALUE), Entry::of));
           // The registry's entries are derived afresh at each read, so all are checked again.
-          all.chains().new Walk(Log.REGISTRY).extend(Entry.ofRegistry(view.stores()));
+          all.chains().new Walk(Log.REGISTRY).extend(Entry.ofRegistry(RegistryLines.of(view)));
         });
     fenceGroup = new RaftMember(all.fences(), process, disks.fences(), fences::apply);
     List<Peer> peers =
