@@ -19,15 +19,17 @@ have gone with it.
 While the subject is live, a request counts as answered only if some history has carried out or cancelled that very request.
 Otherwise it and its hold stay, and a note says what to do if the erasure came later.
 
+A repeat of a waiting request left no record, so it was still answered by the other history's erasure, or ended by its cancellation. A request now keeps the
+time of its last repeat. If the history that ended it had not seen that repeat, the recovery takes the repeat for a request of its own.
+
 ## Test
 
-`RebuildTest.norDoTheyIfTheirHistoryEndedTheHoldAndNeverHadTheRequest`. `norIfTheRequestWasRepeatedInIgnoranceOfThem` is expected to
-fail, for the case below, at which nothing was tried.
+In `RebuildTest`: `norDoTheyIfTheirHistoryEndedTheHoldAndNeverHadTheRequest`; `norIfTheRequestWasRepeatedInIgnoranceOfThem`, which was expected to fail; and the
+two cases after it.
 
 ## Cost
 
-The operator has one more hold to look at. A caller who repeats a request that both histories have is still answered by that
-request's erasure, since a repeat leaves no record of its own.
+The operator has one more hold to look at. A repeat rewrites one record. Repeats in both histories are ordered by their clocks, and one that an earlier release applied is not recorded.
 
 ## What failed
 

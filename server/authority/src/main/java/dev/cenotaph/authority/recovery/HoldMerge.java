@@ -15,8 +15,10 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.protocol.Generations;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,6 +56,11 @@ final class HoldMerge {
   private final ListMultimap<String, HeldRequest> cancelled = ArrayListMultimap.create();
   private final ListMultimap<String, Found<HeldRequest>> waiting = LinkedListMultimap.create();
   private final Set<Identity> carriedOut = new HashSet<>();
+
+  /** By request: the last repeat of it that a history had seen when it ended the request. */
+  private final Map<Identity, Long> endedAfter = new HashMap<>();
+
+  private final Set<Found<HeldRequest>> repeats = new HashSet<>();
   private final Set<String> requestInDoubt = new TreeSet<>();
 
   /**
@@ -70,6 +77,29 @@ final class HoldMerge {
     read(state);
     others.forEach(this::read);
     tails.forEach(this::read);
+    List.copyOf(waiting.values()).forEach(this::readRepeat);
+  }
+
+  /** A repeat is a request of its own if another history ended the first without seeing it. */
+  private void readRepeat(Found<HeldRequest> first) {
+    HeldRequest request = first.record;
+    if (request.getRepeatedAtMs() > endedAfter.getOrDefault(Identity.of(request), 0L)
+        && dealtWith(first)) {
+      HeldRequest again =
+          request.toBuilder().setAtMs(request.getRepeatedAtMs()).clearRepeatedAtMs().build();
+      Found<HeldRequest> repeat = new Found<>(again, first.generation, first.in);
+      repeats.add(repeat);
+      waiting.put(request.getSubject(), repeat);
+    }
+  }
+
+  private void ended(HeldRequest request) {
+    endedAfter.merge(Identity.of(request), request.getRepeatedAtMs(), Math::max);
+    if (request.getErasureId() == 0) {
+      cancelled.put(request.getSubject(), request);
+    } else {
+      carriedOut.add(Identity.of(request));
+    }
   }
 
   /** Nothing that it ended has ended, unless an erasure of its own is seen to stand. */
@@ -87,9 +117,7 @@ final class HoldMerge {
       requestInDoubt.add(request.getSubject());
     }
     tail.entries("erasure_cancelled").forEach(e -> requestInDoubt.add(e.event().getSubject()));
-    requests(tail.disk())
-        .filter(request -> request.getErasureId() != 0)
-        .forEach(request -> carriedOut.add(Identity.of(request)));
+    requests(tail.disk()).filter(request -> request.getErasureId() != 0).forEach(this::ended);
   }
 
   private void read(Image image) {
@@ -100,14 +128,12 @@ final class HoldMerge {
       inForce.put(hold.getSubject(), new Found<>(hold, generation(view, hold.getSubject()), image));
     }
     for (HeldRequest request : requests(image).toList()) {
-      if (request.getCancelledAtMs() != 0) {
-        cancelled.put(request.getSubject(), request);
-      } else if (request.getErasureId() == 0) {
+      if (request.getCancelledAtMs() != 0 || request.getErasureId() != 0) {
+        ended(request);
+      } else {
         waiting.put(
             request.getSubject(),
             new Found<>(request, generation(view, request.getSubject()), image));
-      } else {
-        carriedOut.add(Identity.of(request));
       }
     }
   }
@@ -302,7 +328,7 @@ final class HoldMerge {
     for (Found<HeldRequest> each : waiting.values()) {
       HeldRequest request = each.record;
       String subject = request.getSubject();
-      boolean own = each.in.equals(state);
+      boolean own = each.in.equals(state) && !repeats.contains(each);
       Optional<Long> started = overtaken(subject, each.generation);
       Optional<HeldRequest> withdrawn = withdrawn(request, each.in);
       if (own ? started.isPresent() : !known.add(Identity.of(request))) {

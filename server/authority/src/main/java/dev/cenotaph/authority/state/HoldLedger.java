@@ -175,6 +175,7 @@ final class HoldLedger {
   long save(String subject, Intent intent) {
     Long known = waitingBySubject.get(subject);
     if (known != null) {
+      records.put(records.request(known).toBuilder().setRepeatedAtMs(intent.getAtMs()).build());
       return known;
     }
     HeldRequest request =

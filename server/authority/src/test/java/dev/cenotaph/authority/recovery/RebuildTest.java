@@ -11,7 +11,6 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
@@ -259,8 +258,33 @@ class RebuildTest {
 
     Result result = found.disk("a", now).backup(lost).store("ledger-0", lost).recover();
 
-    long waiting = holds(result).numbers().waiting().size();
-    KnownBug.expectedToFail("ops3-7", () -> assertThat(waiting).isOne());
+    assertThat(holds(result).numbers().waiting().size()).isOne();
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
+  }
+
+  @Test
+  void aRepeatThatTheyKnewOfIsAnsweredByThem() throws IOException {
+    now.hold("ann").erase("ann").eraseAgain("ann");
+    Timeline lost = now.copy().lift("ann").reopen("ann");
+
+    Result result = found.disk("a", now.recover()).backup(lost).store("ledger-0", lost).recover();
+
+    assertThat(holds(result).numbers().waiting().isEmpty()).isTrue();
+    assertThat(holds(result).activeOn("ann")).isEmpty();
+  }
+
+  @Test
+  void aLostCancellationEndsNoRepeatThatFollowedIt() throws IOException {
+    now.hold("ann").erase("ann");
+    Timeline lost = now.copy().cancel("ann");
+    now.recover().eraseAgain("ann");
+
+    Result first = found.disk("a", now).backup(lost).recover();
+    Result second = found.disk("a", first).disk("b", now).backup(lost).recover();
+
+    assertThat(holds(second).request(1).orElseThrow().getCancelledBy()).isEqualTo("olga");
+    assertThat(holds(second).numbers().waiting().size()).isOne();
+    assertThat(holds(second).numbers().allRequests().size()).isEqualTo(2);
   }
 
   @Test
