@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * @param slot which of a node's Raft addresses the group uses
  */
 record MemberConfig(NodeConfig config, String group, int slot, SnapshotInterval snapshots) {
-  /** A snapshot is taken when this many commands, or bytes of them, follow the last one. */
+  /** A snapshot is taken, and older log is dropped, after this many commands or bytes of them. */
   record SnapshotInterval(long commands, long bytes) {
     static final SnapshotInterval DEFAULT = new SnapshotInterval(50_000, 64 << 20);
   }

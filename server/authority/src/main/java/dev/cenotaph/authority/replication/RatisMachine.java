@@ -34,6 +34,12 @@ final class RatisMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RatisMachine.class);
   private static final Duration WHILE_SYNCING = Duration.ofMillis(1);
 
+  /**
+   * A start applies again all that follows the last snapshot, and stores accept nothing until a
+   * majority has. So commands that took this long earn a snapshot, however few and small they are.
+   */
+  private static final long LONGEST_REPLAY_NANOS = Duration.ofMillis(500).toNanos();
+
   private final Machine machine;
   private final MemberConfig memberConfig;
   private final Snapshots snapshots;
@@ -46,8 +52,15 @@ final class RatisMachine extends BaseStateMachine {
 
   // After the start, only the thread that applies commands uses these fields.
   private long purgedThrough;
-  private long commandsSinceSnapshot;
   private long bytesSinceSnapshot;
+  private long nanosSinceSnapshot;
+  private long commandsInInterval;
+  private long bytesInInterval;
+
+  /** The log of a whole interval stays for followers, whatever snapshots came in between. */
+  private long intervalStart;
+
+  private long previousIntervalStart;
 
   RatisMachine(
       MemberConfig memberConfig, Machine machine, LogFolder logFolder, AppliedIndex applied) {
@@ -99,8 +112,10 @@ final class RatisMachine extends BaseStateMachine {
     LogPosition loaded = snapshots.load(machine);
     retention.loaded(loaded.index());
     purgedThrough = loaded.index();
-    commandsSinceSnapshot = 0;
+    intervalStart = loaded.index();
+    beginInterval(loaded.index());
     bytesSinceSnapshot = 0;
+    nanosSinceSnapshot = 0;
     setLastAppliedTermIndex(TermIndex.valueOf(loaded.term(), loaded.index()));
     applied.advanceByCommand(loaded);
   }
@@ -111,10 +126,13 @@ final class RatisMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     ByteString command = bytes(entry.getStateMachineLogEntry().getLogData());
     CompletableFuture<Message> answer = new CompletableFuture<>();
+    long beganNanos = System.nanoTime();
     orHalt(
         "apply a command",
         () -> answer.complete(message(machine.apply(entry.getIndex(), command))));
-    commandsSinceSnapshot++;
+    nanosSinceSnapshot += System.nanoTime() - beganNanos;
+    commandsInInterval++;
+    bytesInInterval += command.size();
     bytesSinceSnapshot += command.size();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     applied.advanceByCommand(new LogPosition(entry.getTerm(), entry.getIndex()));
@@ -131,9 +149,7 @@ final class RatisMachine extends BaseStateMachine {
   /** Ratis asks after every batch, and purges its log up to the answer, which must never fall. */
   @Override
   public synchronized long takeSnapshot() {
-    if (installing
-        || (commandsSinceSnapshot < memberConfig.snapshots().commands()
-            && bytesSinceSnapshot < memberConfig.snapshots().bytes())) {
+    if (installing || (!intervalIsOver() && nanosSinceSnapshot < LONGEST_REPLAY_NANOS)) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     orHalt("take a snapshot", this::snapshotAndPrune);
@@ -145,9 +161,25 @@ final class RatisMachine extends BaseStateMachine {
     long sizeBytes = snapshots.take(machine, position);
     Retention.Keep keep = retention.taken(position.index(), bytesSinceSnapshot, sizeBytes);
     snapshots.prune(position, keep.snapshots());
-    purgedThrough = Math.max(purgedThrough, keep.purgeThrough());
-    commandsSinceSnapshot = 0;
+    if (intervalIsOver()) {
+      beginInterval(position.index());
+    }
+    purgedThrough =
+        Math.max(purgedThrough, Math.min(keep.purgeThrough(), previousIntervalStart - 1));
     bytesSinceSnapshot = 0;
+    nanosSinceSnapshot = 0;
+  }
+
+  private boolean intervalIsOver() {
+    return commandsInInterval >= memberConfig.snapshots().commands()
+        || bytesInInterval >= memberConfig.snapshots().bytes();
+  }
+
+  private void beginInterval(long index) {
+    previousIntervalStart = intervalStart;
+    intervalStart = index;
+    commandsInInterval = 0;
+    bytesInInterval = 0;
   }
 
   /** Saves the state, between two commands, in the layout of a group's folder. */

@@ -1,9 +1,11 @@
 package dev.cenotaph.authority.replication;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,9 +18,14 @@ final class ListMachine implements Machine {
 
   private final List<String> commands = new ArrayList<>();
   private int restores;
+  private int slowApplied;
 
   @Override
   public synchronized ByteString apply(long index, ByteString command) {
+    if (command.startsWith(ByteString.copyFromUtf8("slow"))) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+      slowApplied++;
+    }
     commands.add(command.substring(0, Math.min(KEPT_BYTES, command.size())).toStringUtf8());
     return command;
   }
@@ -53,5 +60,9 @@ final class ListMachine implements Machine {
 
   synchronized int restores() {
     return restores;
+  }
+
+  synchronized int slowApplied() {
+    return slowApplied;
   }
 }

@@ -115,6 +115,29 @@ class ReplicationTest {
     }
   }
 
+  @Test
+  void aRestartRepeatsLittleOfWhatWasSlowToApplyAndALaggardStillGetsTheLog() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      cluster.startAll().commit(0, "first");
+      int leader = cluster.leader();
+      int lagging = (leader + 1) % 3;
+      cluster.read(lagging);
+      cluster.stop(lagging);
+      for (int i = 0; i < 7; i++) {
+        cluster.commit(leader, "slow " + i + "x".repeat(4 << 20));
+      }
+      cluster.start(lagging);
+      assertThat(cluster.read(lagging)).hasSize(8);
+      assertThat(cluster.fenceMachine(lagging).restores()).isZero();
+
+      cluster.stop(0, 1, 2);
+      cluster.startAll();
+
+      assertThat(cluster.read(leader)).hasSize(8);
+      assertThat(cluster.fenceMachine(leader).slowApplied()).isLessThan(3);
+    }
+  }
+
   static Status.Code failure(CompletableFuture<?> call) {
     return call.handle((value, e) -> e == null ? Status.Code.OK : Status.fromThrowable(e).getCode())
         .join();
