@@ -1,4 +1,4 @@
-# Writes fail while the whole authority restarts under heavy load (open)
+# Writes failed while the whole authority restarted under heavy load
 
 ## Found by
 
@@ -6,41 +6,41 @@ The testers who listed the known bugs, with `workloads/authority-restart.json`.
 
 ## How it showed
 
-All five authority nodes are killed for 2 s at 250,000 writes/s. We ran it alternately on a quiet 32-core machine:
-
-| Commit | Failed writes | Longest wait, s | Server CPU-s a million |
-|---|---|---|---|
-| `03f48816` | 67,803; 0; 16,026 | 11.4; 10.8; 10.3 | 57.2; 52.5; 54.2 |
-| `51900eeb` | 48,681; 21,797; 31,999 | 11.6; 11.3; 11.5 | 55.4; 53.1; 55.5 |
-
-No run broke any other promise. Each had about 1.6 million retries.
+All five authority nodes are killed for 2 s at 250,000 writes/s, in a cluster that has just erased a million subjects. Three runs of
+`03f48816` failed 67,803, 0 and 16,026 writes, and the longest waits were 11.4, 10.8 and 10.3 s. No other promise was broken.
 
 ## Cause
 
-By reading and arithmetic, not traced. A store may accept nothing until the authority is back. Its gate holds 192 MiB, or about
-540,000 of these writes, and turns the rest away as overloaded. The bench retries those, but gives up at once when a shard has
-500,000 retries pending. The busiest store takes 112,000 a second, so both are full after about 9 s, which is about how long the
-authority is away. No failed write waited for the bench's 30 s.
+A store may accept nothing until the authority is back. Its gate holds 192 MiB and answers the rest as overloaded. The bench retries
+those, but gives up when a shard has 500,000 retries pending, and at this rate both are full after about 9 s.
+
+The authority took that long because it applied a million erasures again. A snapshot was due after 50,000 commands or 64 MiB, and
+those erasures came in 1,078 commands and 23 MB. On a busy machine, the nodes' logs showed 7 s between the election and being ready.
 
 ## Fix
 
-None.
+A group also takes a snapshot once the commands since the last one have taken half a second to apply. That bounds the replay
+whatever the commands are. The log is still kept by the old interval, so a follower that was briefly away needs no snapshot.
+
+The unchanged workload ran on the two commits in turn, on a 32-core machine that ran nothing else:
+
+| Commit | Failed writes | Longest wait, s | Server CPU-s a million |
+|---|---|---|---|
+| `d7c51eb0` | 78,516; 95,433; 23,312 | 13.8; 12.5; 11.3 | 55.7; 56.3; 55.3 |
+| With the fix | 0; 0; 0 | 9.8; 8.6; 8.5 | 56.8; 55.4; 55.5 |
 
 ## Test
 
-`GateTest.writesOutlastARestartOfTheWholeAuthority` is expected to fail. It shows the gate's half.
+`ReplicationTest.aRestartRepeatsLittleOfWhatWasSlowToApplyAndALaggardStillGetsTheLog`, with the mutant `replay-without-bound`. It
+replaces a marked test in `GateTest`, which asked a gate to hold 9 s of writes. A gate is still bounded, and still answers
+`Overloaded` beyond that, which apps retry.
 
 ## Cost
 
-None.
+More snapshots while commands are heavy; each is a flush and some links. The margin is not large: a longer outage, or more load,
+still exhausts an app that gives up.
 
 ## What failed
 
-A larger gate only moves the limit. Not reading from a stream while the gate is full was rejected on paper: writes that sit in the
-socket past the client's deadline would end as unknown, where today they are known not to be stored. Raising the bench's limit would
-loosen the test. What is left is to make the authority start sooner.
-
-One restart of three idle nodes was traced with `-Xlog:class+load`, on a busy machine and with only the first compiler. A node loaded
-12,000 classes and had caught up after about 6.1 s: 1.9 s before it began its gRPC server, 1.1 s for that and HTTP, 1.4 s to open the fence
-group, and 1.7 s for the audit group, the poll and the election. No step stands out, so reordering them would gain little. A
-class-data archive is the next thing to try. It was not built, since the machine was too busy to run the workload.
+The first attempt traced the restart of an idle cluster, found no step that stood out, and blamed class loading. That cluster had no
+log to replay. A larger gate only moves the limit, and raising the bench's would loosen the test.

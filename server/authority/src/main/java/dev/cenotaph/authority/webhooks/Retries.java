@@ -4,7 +4,7 @@ import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.core.Positions;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -24,44 +24,65 @@ final class Retries {
   private static final int MAX_DOUBLINGS = 9;
   private static final int MESSAGES_PER_FEED = 256;
 
-  /** This many have a back-off of their own. The others are kept as ranges, and rest together. */
+  /**
+   * This many have a back-off of their own. Older failures are kept as ranges, and rest together.
+   */
   private static final int MAX_TIMED = 10_000;
 
   private static final long OVERFLOW_REST_MS = 10_000;
+  private static final long LONGEST_LAP_MS = FIRST_BACKOFF_MS << MAX_DOUBLINGS;
 
   private record Failing(int failures, long dueAtMs) {}
 
   /**
-   * What one round may send of a feed.
+   * Failed messages that are due, and take turns.
    *
    * @param lastRetried retries go downwards from here, so that new failures cannot prolong a lap
    */
-  record Share(Positions failed, Positions resting, long lastRetried) {
-    /** The oldest that are untried, the next retries, and the newest in case the oldest fail. */
-    Positions choose(Positions owed) {
-      Positions untried = owed.minus(failed);
-      Positions due = owed.intersect(failed).minus(resting);
-      Positions lap = due.intersect(Positions.range(1, lastRetried - 1));
-      return untried
-          .lowest(MESSAGES_PER_FEED)
-          .plus(failed.isEmpty() ? Positions.NONE : untried.highest(1))
-          .plus((lap.isEmpty() ? due : lap).highest(MESSAGES_PER_FEED));
+  record Lap(Positions due, long lastRetried) {
+    Positions next(Positions owed) {
+      Positions all = owed.intersect(due);
+      Positions left = all.intersect(Positions.range(1, lastRetried - 1));
+      return (left.isEmpty() ? all : left).highest(MESSAGES_PER_FEED);
     }
   }
 
-  private final Map<Message.Key, Failing> timed = new HashMap<>();
+  /** What one round may send of a feed. */
+  record Share(Positions failed, Lap timed, Lap overflow) {
+    Positions resting() {
+      return failed.minus(timed.due).minus(overflow.due);
+    }
+
+    /** The oldest that are untried, the next retries, and the newest in case the oldest fail. */
+    Positions choose(Positions owed) {
+      Positions untried = owed.minus(failed);
+      return untried
+          .lowest(MESSAGES_PER_FEED)
+          .plus(failed.isEmpty() ? Positions.NONE : untried.highest(1))
+          .plus(timed.next(owed))
+          .plus(overflow.next(owed));
+    }
+  }
+
+  /** In the order of their first failures. */
+  private final Map<Message.Key, Failing> timed = new LinkedHashMap<>();
+
   private final Map<Feed, Positions> overflow = new EnumMap<>(Feed.class);
-  private final Map<Feed, Long> lastRetried = new EnumMap<>(Feed.class);
+  private final Map<Feed, Long> lastTimed = new EnumMap<>(Feed.class);
+  private final Map<Feed, Long> lastOfOverflow = new EnumMap<>(Feed.class);
   private long overflowDueAtMs;
 
   Map<Feed, Share> shares(long nowMs) {
     Map<Feed, Share> shares = new EnumMap<>(Feed.class);
     for (Feed feed : Feed.values()) {
       Positions failed = timed(feed, any -> true).plus(overflow(feed));
-      Positions resting =
-          timed(feed, one -> one.dueAtMs > nowMs)
-              .plus(overflowDueAtMs > nowMs ? overflow(feed) : Positions.NONE);
-      shares.put(feed, new Share(failed, resting, lastRetried.getOrDefault(feed, 1L)));
+      Positions overflowDue = overflowDueAtMs > nowMs ? Positions.NONE : overflow(feed);
+      shares.put(
+          feed,
+          new Share(
+              failed,
+              new Lap(timed(feed, one -> one.dueAtMs <= nowMs), lastTimed.getOrDefault(feed, 1L)),
+              new Lap(overflowDue, lastOfOverflow.getOrDefault(feed, 1L))));
     }
     return shares;
   }
@@ -96,20 +117,24 @@ final class Retries {
 
   void failed(Message.Key key, long nowMs) {
     Feed feed = key.feed();
-    boolean again = hasFailed(key);
-    if (again) {
-      lastRetried.put(feed, key.number());
-    }
-    if (timed.size() >= MAX_TIMED && !timed.containsKey(key)) {
-      overflow.put(feed, overflow(feed).plus(Positions.of(key.number())));
-      overflowDueAtMs = again ? nowMs + OVERFLOW_REST_MS : overflowDueAtMs;
+    if (overflow(feed).contains(key.number())) {
+      lastOfOverflow.put(feed, key.number());
+      long most = overflow.values().stream().mapToLong(Positions::size).max().orElseThrow();
+      overflowDueAtMs =
+          nowMs + Math.min(OVERFLOW_REST_MS, LONGEST_LAP_MS * MESSAGES_PER_FEED / most);
       return;
+    }
+    if (timed.containsKey(key)) {
+      lastTimed.put(feed, key.number());
+    } else if (timed.size() >= MAX_TIMED) {
+      Message.Key eldest = timed.keySet().iterator().next();
+      timed.remove(eldest);
+      overflow.put(eldest.feed(), overflow(eldest.feed()).plus(Positions.of(eldest.number())));
     }
     int earlier = timed.getOrDefault(key, new Failing(0, 0)).failures;
     long backoffMs = FIRST_BACKOFF_MS << Math.min(earlier, MAX_DOUBLINGS);
     long jitterMs = ThreadLocalRandom.current().nextLong(backoffMs / 4);
     timed.put(key, new Failing(earlier + 1, nowMs + backoffMs + jitterMs));
-    overflow.put(feed, overflow(feed).minus(Positions.of(key.number())));
   }
 
   /** Forgets what has been delivered, by this node or by another leader. */

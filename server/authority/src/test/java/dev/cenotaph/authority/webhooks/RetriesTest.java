@@ -3,6 +3,7 @@ package dev.cenotaph.authority.webhooks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Positions;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,23 @@ class RetriesTest {
     }
 
     assertThat(sent.size()).isEqualTo(failing + 1);
+  }
+
+  @Test
+  void aNewFailureIsSoonRetriedAndAllOthersWithinTenMinutes() {
+    long failing = 40_000;
+    Positions.range(1, failing).stream().forEach(number -> retries.failed(key(number), nowMs));
+    Map<Long, Long> retriedAtMs = new HashMap<>();
+
+    for (; nowMs < 660_000; nowMs += nowMs < 20_000 ? 200 : 1000) {
+      for (Message message : retries.inOrder(offered(failing))) {
+        retriedAtMs.putIfAbsent(message.key().number(), nowMs);
+        retries.failed(message.key(), nowMs);
+      }
+    }
+
+    assertThat(retriedAtMs.size()).isEqualTo(failing);
+    assertThat(retriedAtMs.get(failing - 5000)).isLessThan(20_000);
   }
 
   @Test
