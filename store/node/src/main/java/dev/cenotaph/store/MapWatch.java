@@ -10,7 +10,7 @@ import java.io.Closeable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -36,17 +36,15 @@ final class MapWatch implements Closeable {
     node.peers().askAboutStores(this::allStores);
   }
 
-  private Collection<StoreShards> allStores() {
+  private CompletableFuture<Collection<StoreShards>> allStores() {
     Map<String, StoreShards> stores = new ConcurrentHashMap<>();
-    try (ShardWatcher once = ShardWatcher.start(members, List.of())) {
-      // Listeners hear of a member's stores before its answer counts.
-      once.listen(store -> stores.put(store.getStore(), store));
-      once.loaded().orTimeout(PATIENCE_S, TimeUnit.SECONDS).join();
-      return List.copyOf(stores.values());
-    } catch (CompletionException e) {
-      throw new IllegalStateException(
-          "The authority does not say which replicas there are. Ask again once it serves", e);
-    }
+    ShardWatcher once = ShardWatcher.start(members, List.of());
+    // Listeners hear of a member's stores before its answer counts.
+    once.listen(store -> stores.put(store.getStore(), store));
+    return once.loaded()
+        .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
+        .whenComplete((loaded, failure) -> once.close())
+        .thenApply(loaded -> List.copyOf(stores.values()));
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -105,8 +106,9 @@ class RepairTest {
   void itWaitsForAReplicaThatOnlyTheAuthorityKnowsOf() throws Exception {
     loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
     primary.replicas = List.of("near");
+    StoreShards added = StoreShards.newBuilder().setStore("far").setFollows("main").build();
+    primary.authority = () -> CompletableFuture.completedFuture(List.of(added));
     primary.start(NO_TRIMMING);
-    primary.host().learn(StoreShards.newBuilder().setStore("far").setFollows("main").build());
 
     assertThatThrownBy(() -> primary.repair(RepairOptions.NONE))
         .hasMessageContaining("No answer from far-0,");

@@ -31,6 +31,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
@@ -44,11 +45,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 
@@ -70,6 +73,10 @@ final class TestNode implements AutoCloseable {
 
   /** Runs each time that the node opens its data, before it has used its log. */
   volatile Runnable onOpen = () -> {};
+
+  /** What it answers when it is asked about every store. */
+  Supplier<CompletableFuture<Collection<StoreShards>>> authority =
+      () -> CompletableFuture.completedFuture(List.of());
 
   Schedule schedule = Schedule.DEFAULT;
   private final Path dir;
@@ -264,6 +271,7 @@ final class TestNode implements AutoCloseable {
               return fencing;
             },
             nanos -> {});
+    host.peers().askAboutStores(authority);
     node = host.copy(0);
     if (!host.services().isEmpty()) {
       server = Servers.start(config(), new Grants(config().grants()), host.services());

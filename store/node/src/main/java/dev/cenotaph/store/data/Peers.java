@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -37,7 +38,8 @@ public final class Peers {
   private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile boolean replicated;
-  private volatile Supplier<Collection<StoreShards>> allStores = heard::values;
+  private volatile Supplier<CompletableFuture<Collection<StoreShards>>> allStores =
+      () -> CompletableFuture.failedFuture(new IllegalStateException("The node is starting"));
 
   public Peers(NodeConfig config) {
     this.config = config;
@@ -174,23 +176,25 @@ public final class Peers {
   }
 
   /** Says how to ask the authority about every store, of which the node watches only its own. */
-  public void askAboutStores(Supplier<Collection<StoreShards>> authority) {
+  public void askAboutStores(Supplier<CompletableFuture<Collection<StoreShards>>> authority) {
     allStores = authority;
   }
 
   /**
-   * The replicas' nodes that follow a shard, those added since this node started included. It
-   * blocks.
-   *
-   * @throws IllegalStateException if the authority does not answer
+   * The replicas' nodes that follow a shard, those added since this node started included. It fails
+   * if the authority does not answer.
    */
-  public List<String> replicasOf(int shard) {
+  public CompletableFuture<List<String>> replicasOf(int shard) {
+    return allStores.get().thenApply(stores -> replicasOf(shard, stores));
+  }
+
+  private List<String> replicasOf(int shard, Collection<StoreShards> stores) {
     Stream<String> configured =
         config.cluster().stores().stream()
             .filter(other -> store.name().equals(other.primary()))
             .map(other -> other.nodeName(shard));
     Stream<String> registered =
-        allStores.get().stream()
+        stores.stream()
             .filter(other -> store.name().equals(other.getFollows()))
             .map(other -> other.getStore() + "-" + shard);
     return Stream.concat(configured, registered).distinct().toList();

@@ -66,12 +66,14 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final GrpcCopyLink link;
   private final Reseed reseed;
   private final SeedCheck seedCheck;
+  private final KnownReplicas replicas;
   private volatile boolean obsolete;
 
   CopyIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
         Recovery.recover(context.layout().writeLog(), new Folders(context), new SecureRandom());
     this.context = context;
+    replicas = new KnownReplicas(context);
     records = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     LogEnvironment env =
         threads.environment(context.tuning().segmentBytes(), context.logSyncNanos());
@@ -208,6 +210,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return log.awaitsAuthority() && store.fencing().condition() == Condition.STARTING
         ? StoreStatus.AWAITING_AUTHORITY
         : store.notServing();
+  }
+
+  KnownReplicas replicas() {
+    return replicas;
   }
 
   /** How far the authority knows this node's log to have reached before this start. */

@@ -57,7 +57,7 @@ final class Repair {
     recordedOffset = primary.recordedOffset();
     own = primary.soundHolding();
     sources.addAll(own.withBackups(context));
-    hearReplicas(survivors, options.without());
+    hearReplicas(primary.replicas().list(), survivors, options.without());
     List<Holding> furthest = choose(options.from());
     hearOtherCopies(furthest.get(0), options, primary.log().loss() == null);
     Holding tried;
@@ -89,8 +89,8 @@ final class Repair {
   }
 
   /** Adds the replicas' copies to the sources. */
-  private void hearReplicas(Survivors survivors, List<String> excused) {
-    List<String> silent = new ArrayList<>(context.peers().replicasOf(context.identity().shard()));
+  private void hearReplicas(List<String> replicas, Survivors survivors, List<String> excused) {
+    List<String> silent = new ArrayList<>(replicas);
     List<String> needed = silent.stream().filter(node -> !excused.contains(node)).toList();
     for (Holding offer : survivors.gather(needed)) {
       sources.add(offer);

@@ -212,6 +212,9 @@ public final class WritableCopy implements NodeRole {
 
   @Override
   public void maintain() throws IOException {
+    if (current.log().loss() != null) {
+      current.replicas().logIsLost();
+    }
     String primary = primary();
     if (primary != null || current.shardHasStopped()) {
       current.reseed().keepOnlyFrom(primary);
