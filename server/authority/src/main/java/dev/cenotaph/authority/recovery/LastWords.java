@@ -8,9 +8,11 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.protocol.Generations;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds the subjects whom one history left erased while another erased and reopened them. The
@@ -31,6 +33,8 @@ final class LastWords {
 
   /** By subject: the last fence of each history, if the others do not share it. */
   private final ListMultimap<String, Word> words = ArrayListMultimap.create();
+
+  private final Set<String> judged = new HashSet<>();
 
   /**
    * Reads the state, which has the followed log and nothing from the others yet.
@@ -66,11 +70,20 @@ final class LastWords {
         (subject, word) -> {
           words.put(subject, word);
           Act own = Iterables.getLast(state.view().history(subject), null);
-          if (own != null && own.position() > shared) {
+          if (own != null && (own.position() > shared || madeApart(own, copy))) {
+            judged.add(subject);
             Intent intent = state.intents(own.position() - 1, 1).get(0);
             words.put(subject, new Word(own.generation(), intent));
           }
         });
+  }
+
+  /** Two histories that made the same fence in the same place hash alike. */
+  private static boolean madeApart(Act own, Chain copy) {
+    Intent theirs = copy.intents(own.position() - 1, 1).get(0);
+    return !own.by().equals(Merge.UNKNOWN)
+        && !Merge.isUnknown(theirs)
+        && own.atMs() != theirs.getAtMs();
   }
 
   /** For once every subject has reached its highest generation. */
@@ -98,8 +111,9 @@ final class LastWords {
     return undone;
   }
 
+  /** Whether the state's own last fence for a subject is among those that were compared. */
   boolean judges(String subject) {
-    return words.containsKey(subject);
+    return judged.contains(subject);
   }
 
   /** Stores keep no times. What only they hold is older than the last authority's own commands. */

@@ -59,9 +59,9 @@ final class LateReopenings {
     }
   }
 
-  /** Passes over what overruled copies have added, which {@link LastWords} judges. */
-  void skip() {
-    judged = state.length();
+  /** Judges what overruled copies have added, in case {@link LastWords} sees only one erasure. */
+  void fromOverruled() {
+    reopenings().forEach(act -> judge(act, List.of()));
   }
 
   /** Judges what an external store has just added. It keeps no mark. */

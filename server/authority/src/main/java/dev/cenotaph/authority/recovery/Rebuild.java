@@ -137,7 +137,7 @@ final class Rebuild {
     Maps.toMap(others, state::sharedWith)
         .forEach((copy, shared) -> deferred.putAll(Merge.repeat(state, copy, shared, holds)));
     words.undone().forEach(undone -> redo(undone, holds));
-    late.skip();
+    late.fromOverruled();
     for (Mirrored mirror : mirrors) {
       deferred.putAll(
           Merge.reach(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.recovery.RebuildTest.Database;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +72,24 @@ class LateReopeningsTest {
     found.backup(now.recover().erase("ann").copy()).disk("a", now.reopen("ann"));
 
     assertThat(generationAfter(found.store("ledger-0", now))).isEqualTo(3);
+  }
+
+  @Test
+  void anOverruledReopeningLiftsNoLaterErasureThatHashesLikeItsOwn() throws IOException {
+    Timeline lost = now.copy().erase("ann").reopen("ann");
+    now.erase("ann").erase("bo");
+
+    View view = found.disk("a", now).backup(lost).recover("backup").state().view();
+
+    assertThat(view.subject("ann").getGeneration()).isEqualTo(4);
+  }
+
+  @Test
+  void norUnaskedOneThatWasRepeatedAfterARecovery() throws IOException {
+    returns(now.erase("ann").copy().reopen("ann"), now.recover().eraseAgain("ann").erase("bo"));
+
+    assertThatThrownBy(() -> found.disk("a", now).recover("ledger-0"))
+        .hasMessageContaining("erased ann and another reopened");
   }
 
   /** The store keeps its fences, and takes the recovered authority's mark. */
