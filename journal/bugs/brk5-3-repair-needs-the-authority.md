@@ -1,32 +1,39 @@
-# Impossible: a repair while the authority is down
+# brk5-3: a repair was refused while the authority was down
 
 ## Found by
 
-An independent tester who tried to break the fixes of replicas, purges and the recovery.
+An independent tester who tried to break the fixes of replicas, purges and the recovery. A second reader checked the argument that no fix exists.
 
 ## How it showed
 
-`accept-loss` exits with 4 while the authority is down, and changes nothing. The manual said that it works then.
+`accept-loss` exited with 4 while the authority was down, and changed nothing. The manual said that it works then.
 
 ## Cause
 
-A repair must not pass over a copy that holds more, as [it once did](operator-6-repair-skips-later-replica.md), and must say which
-confirmed writes are lost. Only the authority knows which replicas there are and how far the log went.
+A repair must not pass over a copy that holds more, as [it once did](operator-6-repair-skips-later-replica.md), so it asked the authority
+which replicas there are. It did so even if the node had been in touch with the authority since it lost its log.
 
 ## Fix
 
-None is possible without giving that up. To the node, a cluster that gained a replica while the node was down looks the same as one
-that did not, and its own record of the log's end is what it has lost. A repaired node could not serve before the authority is back
-either, so waiting costs only the repair's own time. The manual now says so.
+An only copy that has lost its log feeds no replica, so any list from after the loss is complete. `KnownReplicas` fetches one at once, and the repair
+goes by it if the authority is silent.
+
+No fix is possible for a node that has not heard from the authority since the loss. To that node, a cluster that gained a replica while it was down
+looks the same as one that did not, and the repair must wait in the first and not in the second. A shard with three copies needs the authority to record its loss.
+
+Still open: a replica that crashed under writes, and started while the authority was down. What it had received must pass its gate before it can be offered, and the gate
+waits for the authority. The repair names it as silent. The tester's script has that case, and still fails. A fix would have the replica send its raw frames,
+and the primary finish the repair later by itself. It was not built, because the repaired node cannot serve until the authority is back anyway.
 
 ## Test
 
-None.
+`RepairWithoutAuthorityTest`. The tester's script, changed to start the replica before the authority goes down, failed before the fix. It now keeps all 30 rows.
+`ReplicaTest.andDoesSoWhileTheAuthorityIsDown` is expected to fail.
 
 ## Cost
 
-The promise is narrower than it was.
+A repair without the authority first waits 10 s for it.
 
 ## What failed
 
-Nothing was built.
+This file first called any fix impossible. That argument covers only a node that was down when the authority last served.

@@ -47,6 +47,18 @@ Tests, mutants, models and checkers had been changed by the authors of the code 
 | The script for a repair from a damaged replica | It allows a refusal that names `--from`, and requires all 30 rows to be read. It was run with its control, and both passed. |
 | The script for ops3-1 | Its copy requires the refusal, and keeps the last check. Not run again. |
 
+### The recovery's and the repair's later changes
+
+A second reader, who wrote none of these, asked whether they excuse a lost hold, tombstone or audit event, a discarded command, or the sweep of a held subject.
+
+| Change | Verdict |
+|---|---|
+| `RandomSourcesTest.asksUnknownToTrunk` | Sound. It adds to the holds that are owed, which must all be kept, so it can excuse only a hold that stays. It needs a waiting request that the trunk never had or cancelled. It says nothing of a repeated request, which `RebuildTest` now covers. |
+| `RandomSourcesTest.erasedAgain`, with the rerun under `--erase-doubtful` | Too wide, and removed. Its operator erased subjects whose reopening was true and audited, and the test then expected that. Such a tail is no longer in doubt, so any refusal now fails the test. `RandomTailTest` covers real doubts, with an operator who tells the truth. |
+| `DoubtsTest`'s reopening | Sound. It requires the refusal, where the marked test allowed either outcome. The discarded reopening stays in the log, before a new erasure. That is needed, since rows of that generation may exist, and it happens only on the operator's word. |
+| `DamagedSourceTest`: a replica that is sent a damaged backup | Stricter. The replica must keep and serve its rows, and the old assertion remains for when the operator accepts the loss. |
+| `DamagedSourceTest`: a repair and its own damaged data | Two new cases, and nothing removed. Damaged data is kept only with `--from`. |
+
 ### Tests that are expected to fail
 
 Each keeps its set-up outside the mark and asserts on a settled result, and none waits without a limit. Three in `OpenBugsTest` would have taken any wrong result or any

@@ -9,8 +9,10 @@ import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -212,6 +214,21 @@ class ReplicaTest {
     assertThat(primary.repair(RepairOptions.NONE).kept().offset()).isEqualTo(16);
     assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
     assertThat(primary.keysOf("bob")).containsExactly("large");
+  }
+
+  @Test
+  void andDoesSoWhileTheAuthorityIsDown() throws Exception {
+    crashUnderWrites(StoreKind.KEY_VALUE);
+    primary.loseDisk();
+    replica.record.reachable = false;
+    replica.start(NO_TRIMMING);
+
+    Throwable refusal = catchThrowable(() -> primary.repair(RepairOptions.NONE));
+
+    if (refusal != null) {
+      assertThat(refusal).hasMessageContaining("No answer from copy-0");
+    }
+    KnownBug.expectedToFail("brk5-3", () -> assertThat(refusal).isNull());
   }
 
   @Test

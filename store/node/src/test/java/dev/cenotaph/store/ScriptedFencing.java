@@ -128,6 +128,9 @@ final class ScriptedFencing implements Fencing, Gate {
   @Override
   public <W extends Claim> CompletableFuture<Void> replay(
       List<W> records, long fencePosition, Function<List<W>, CompletionStage<?>> apply) {
+    if (incarnation == 0) {
+      return new CompletableFuture<>();
+    }
     return CompletableFuture.completedFuture(records)
         .thenComposeAsync(all -> apply.apply(live(all)).thenRun(() -> {}), loop);
   }
