@@ -114,13 +114,15 @@ final class Database implements Closeable {
   private final RewindGuard guard = new RewindGuard();
   private final List<Sql> connections = new ArrayList<>();
   private final String node;
+  private final ErasureRecord record;
   private final Link control;
   private volatile long epoch;
   private volatile long owner;
   private volatile String lineage = "";
 
   /** It changes nothing until it is claimed. The node is named with its cluster's id. */
-  Database(PostgresConfig config, String node) throws IOException {
+  Database(PostgresConfig config, String node, ErasureRecord record) throws IOException {
+    this.record = record;
     this.config = config;
     this.node = node;
     control = yieldingLink("control");
@@ -161,6 +163,7 @@ final class Database implements Closeable {
               "UPDATE cenotaph.state SET position = 0, hash = '', progress = '' WHERE NOT "
                   + HAS_ITS_FENCES);
           sql.run(DROP_INHERITED_PURGE);
+          record.recall(sql);
           epoch = sql.number("SELECT cenotaph.epoch()");
           lineage = sql.texts(LINEAGE).get(0);
           return true;

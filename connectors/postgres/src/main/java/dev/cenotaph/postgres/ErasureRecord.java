@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * What a sweep learns that a second sweep after a restore could not, kept on the agent's own disk:
  * when each subject was erased, and the hashes of its join keys that no foreign key guards. The
- * backup may be older than the rows that had those keys. The hashes' secret is not here.
+ * backup may be older than the rows that had those keys. The hashes' secret is not here. An agent
+ * that stands by keeps one too.
  *
  * <p>The first record is the file's id. Each of the others is a JSON array of rows of {@code
  * cenotaph.key} or {@code cenotaph.erasure}.
@@ -38,8 +39,20 @@ final class ErasureRecord implements Closeable {
       INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
       FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
 
-  private static final String NEW_ROWS =
-      "SELECT to_jsonb(k) FROM w, cenotaph.%s k WHERE %s AND k.xmin = pg_current_xact_id_if_assigned()::xid";
+  private static final String ROWS =
+      """
+      SELECT to_jsonb(e) - 'n' FROM cenotaph.erasure e WHERE %1$s
+      UNION ALL SELECT to_jsonb(k) - 'n' FROM cenotaph.key k WHERE %1$s AND kind LIKE 'key %%' AND kind = ANY (?)""";
+
+  private static final String NEWEST =
+      "SELECT greatest(0, (SELECT max(n) FROM cenotaph.key WHERE kind LIKE 'key %'), (SELECT max(n) FROM cenotaph.erasure))";
+
+  private static final String COPIED = "SELECT max(copied) FROM cenotaph.recalled WHERE file = ?";
+
+  private static final String NOTE_COPIED =
+      """
+      INSERT INTO cenotaph.recalled VALUES (?, ?, ?)
+      ON CONFLICT (file) DO UPDATE SET through = excluded.through, copied = excluded.copied""";
 
   private static final String FROM_A_SEQUENCE =
       """
@@ -58,7 +71,7 @@ final class ErasureRecord implements Closeable {
   private static final String RECALL =
       """
       WITH given AS (SELECT ?::jsonb AS rows),
-      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0
+      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0, false, NULL
         FROM given, jsonb_populate_recordset(NULL::cenotaph.key, rows) WHERE hash IS NOT NULL ON CONFLICT DO NOTHING),
       erasures AS (INSERT INTO cenotaph.erasure AS e SELECT r.*
         FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) r WHERE at IS NOT NULL
@@ -70,6 +83,9 @@ final class ErasureRecord implements Closeable {
   private @Nullable RecordFile file;
   private String id = "";
   private boolean closed;
+
+  /** The newest number when a standby last found nothing that needs a file. */
+  private long passedOver = -1;
 
   ErasureRecord(Disk disk) throws IOException {
     this.disk = disk;
@@ -97,34 +113,53 @@ final class ErasureRecord implements Closeable {
       for (; entry != null; entry = from.next(entry.end(), from.end())) {
         if (entry.damaged()) {
           LOG.error("{} in {} is damaged, so some erased join keys may be forgotten", FILE, disk);
-        } else if (text(entry).startsWith("[")) {
-          sql.run(RECALL, text(entry), id, entry.end());
         }
+        boolean rows = !entry.damaged() && text(entry).startsWith("[");
+        sql.run(RECALL, rows ? text(entry) : "[]", id, entry.end());
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
-  /** Inside the transaction that has just recorded the targets' keys. */
-  synchronized void add(Sql sql, Schema schema, Targets targets) throws SQLException, IOException {
-    List<KeyForm> loose = worthRecalling(sql, schema);
-    if (loose.isEmpty() && !keepsRows(schema)) {
-      return;
-    } else if (closed) {
+  /** For an agent that stands by, in a transaction. Either side gets what it lacks. */
+  synchronized void follow(Sql sql) throws SQLException, IOException {
+    recall(sql);
+    long newest = sql.number(NEWEST);
+    if (file == null ? newest != passedOver : newest > sql.number(COPIED, id)) {
+      add(sql, Schema.read(sql));
+      passedOver = newest;
+    }
+  }
+
+  /**
+   * Copies what the database has learned. A sweep calls it inside the transaction that has recorded
+   * its keys. Those take turns on one connection, so no lower number commits after a higher one is
+   * seen.
+   */
+  synchronized void add(Sql sql, Schema schema) throws SQLException, IOException {
+    String[] kinds = worthRecalling(sql, schema).stream().map(KeyForm::kind).toArray(String[]::new);
+    if (closed) {
       throw new IOException("The store is closed");
     }
+    long newest = sql.number(NEWEST);
     try {
       RecordFile to = file;
-      if (to == null) {
-        begin(sql, loose);
-      } else if (!addNew(sql, to, loose, targets)) {
+      if (to != null) {
+        long copied = sql.number(COPIED, id);
+        if (newest <= copied) {
+          return;
+        }
+        append(sql, to, "n > %d AND n <= %d".formatted(copied, newest), kinds);
+      } else if (kinds.length > 0 || keepsRows(schema)) {
+        begin(sql, kinds);
+      } else {
         return;
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    sql.run(ADVANCE, id, Objects.requireNonNull(file).end());
+    sql.run(NOTE_COPIED, id, Objects.requireNonNull(file).end(), newest);
   }
 
   /**
@@ -159,39 +194,26 @@ final class ErasureRecord implements Closeable {
   }
 
   /** The first file has all that the database knows. */
-  private void begin(Sql sql, List<KeyForm> loose) throws SQLException {
+  private void begin(Sql sql, Object kinds) throws SQLException {
     try (RecordFile draft = new RecordFile(disk.draft(FILE + ".new"), FORMAT, 1)) {
       draft.appendDurably(UUID.randomUUID().toString().getBytes(UTF_8));
-      Batch batch = new Batch(draft);
-      sql.stream(
-          "SELECT to_jsonb(e) FROM cenotaph.erasure e UNION ALL SELECT to_jsonb(k) FROM cenotaph.key k WHERE kind = ANY (?)",
-          row -> batch.add(row.getString(1)),
-          (Object) loose.stream().map(KeyForm::kind).toArray(String[]::new));
-      batch.flush();
+      append(sql, draft, "true", kinds);
     }
     disk.rename(FILE + ".new", FILE);
     open(new RecordFile(disk.open(FILE), FORMAT, 1));
   }
 
-  private static boolean addNew(Sql sql, RecordFile to, List<KeyForm> loose, Targets targets)
+  private static void append(Sql sql, RecordFile to, String condition, Object kinds)
       throws SQLException {
-    List<String> queries =
-        new ArrayList<>(List.of(NEW_ROWS.formatted("erasure", "k.subject = w.subject")));
-    loose.forEach(form -> queries.add(NEW_ROWS.formatted("key", JoinKeys.ofSubject("k", form))));
     long end = to.end();
     Batch batch = new Batch(to);
     try {
-      targets.stream(
-          sql,
-          String.join(" UNION ALL ", queries.stream().distinct().toList()),
-          row -> batch.add(row.getString(1)),
-          List.of());
+      sql.stream(ROWS.formatted(condition), row -> batch.add(row.getString(1)), kinds);
       batch.flush();
     } catch (UncheckedIOException e) {
       to.cutTo(end);
       throw e;
     }
-    return to.end() > end;
   }
 
   private static String text(RecordFile.Entry entry) {

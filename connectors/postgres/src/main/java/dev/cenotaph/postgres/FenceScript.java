@@ -179,6 +179,7 @@ final class FenceScript {
         AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
         WHEN (current_setting('cenotaph.carried', true) <> '') EXECUTE FUNCTION %s()"""
             .formatted(MEMBER, table.object("carried")));
+    triggers.putAll(FormerKeys.triggers(table));
     triggers.putAll(new KeyHolders(schema, table).triggers(MEMBER));
     return triggers;
   }

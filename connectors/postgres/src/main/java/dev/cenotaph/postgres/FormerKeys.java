@@ -4,6 +4,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +155,18 @@ final class FormerKeys {
         ? ""
         : FenceScript.statementTrigger(
             "zzz_cen_removing", "DELETE OR TRUNCATE", table.object("removing"));
+  }
+
+  /** The same by name, for a subscriber, whose deletes fire no trigger for statements. */
+  static Map<String, String> triggers(PersonalTable table) {
+    return table.viaLinks().isEmpty()
+        ? Map.of()
+        : Map.of(
+            "zzz_cen_removed",
+            """
+            AFTER DELETE ON %s FOR EACH ROW WHEN (current_setting('session_replication_role') = 'replica')
+            EXECUTE FUNCTION %s()"""
+                .formatted(FenceScript.MEMBER, table.object("removing")));
   }
 
   /** A statement that drops the entries whose keys are no values of the columns' new types. */

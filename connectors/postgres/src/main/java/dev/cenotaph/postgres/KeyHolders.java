@@ -386,7 +386,7 @@ final class KeyHolders {
 
   private String record(Link.Via link) {
     return """
-        INSERT INTO cenotaph.key AS r SELECT DISTINCT %s, c.subject, c.generation, %s, f.position
+        INSERT INTO cenotaph.key AS r SELECT DISTINCT %s, c.subject, c.generation, %s, f.position, false, NULL::bigint
         FROM (SELECT %s) k, LATERAL (%s) c JOIN cenotaph.fence f USING (subject) WHERE %s AND NOT %s
         ON CONFLICT (hash, subject, generation) DO UPDATE SET released = false"""
         .formatted(

@@ -27,6 +27,19 @@ final class LeftBehind {
   private static final String LOST_PARTS =
       "FROM cenotaph.judged j WHERE NOT leaving AND j.relation NOT IN (SELECT relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation)";
 
+  /** Joined tables that would outlast a crash, each with a part of its target that would not. */
+  private static final String UNLOGGED_TARGETS =
+      """
+      FROM cenotaph.attached joined, jsonb_array_elements(joined.rule #> '{listed,via}') via,
+        cenotaph.attached target JOIN cenotaph.member part USING (id) JOIN pg_class c ON c.oid = part.relation
+      WHERE target.rule #>> '{listed,name}' = via ->> 'table' AND relkind = 'r' AND relpersistence = 'u' AND EXISTS (
+        SELECT FROM cenotaph.member m JOIN pg_class own ON own.oid = m.relation
+        WHERE m.id = joined.id AND own.relkind = 'r' AND own.relpersistence = 'p')""";
+
+  private static final String UNLOGGED =
+      "is unlogged, so a crash or a restore would empty it and leave the rows of %s with no owner;"
+          + " make it LOGGED, or give that table a subject column in place of the join";
+
   private final Sql sql;
   private final int format;
   private final boolean anyErased;
@@ -40,8 +53,18 @@ final class LeftBehind {
   }
 
   static List<StoreFault> faults(Sql sql) throws SQLException {
-    return sql.list(
-        TABLES, row -> Faults.of(StoreFault.Kind.COPY, row.getString(1), PROBLEM, true));
+    List<StoreFault> faults =
+        sql.list(TABLES, row -> Faults.of(StoreFault.Kind.COPY, row.getString(1), PROBLEM, true));
+    faults.addAll(
+        sql.list(
+            "SELECT part.relation::text, joined.relation::text " + UNLOGGED_TARGETS,
+            row ->
+                Faults.of(
+                    StoreFault.Kind.COPY,
+                    row.getString(1),
+                    UNLOGGED.formatted(row.getString(2)),
+                    true)));
+    return faults;
   }
 
   /** A statement for a part that is emptied of rows which its own snapshot may not show. */
@@ -53,8 +76,19 @@ final class LeftBehind {
         .formatted(table.id);
   }
 
-  /** For the agent, before it lists the faults. It reads the tables that join a lost partition. */
+  /**
+   * For the agent, before it lists the faults. It reads the tables that join a lost partition. An
+   * unlogged one may be lost at any time, so it is looked at once more when it is logged.
+   */
   static void followLostParts(Sql sql) throws SQLException {
+    searchUnderLostParts(sql);
+    sql.run(
+        "INSERT INTO cenotaph.judged SELECT 0, id FROM (SELECT target.id "
+            + UNLOGGED_TARGETS
+            + " EXCEPT SELECT attached FROM cenotaph.judged WHERE relation = 0) unnoted");
+  }
+
+  private static void searchUnderLostParts(Sql sql) throws SQLException {
     if (!sql.holds("SELECT EXISTS (SELECT " + LOST_PARTS + ")")
         || !Faults.ofTheFence(sql).isEmpty()) {
       return;

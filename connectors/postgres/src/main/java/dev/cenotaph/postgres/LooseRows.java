@@ -180,7 +180,8 @@ final class LooseRows {
   /**
    * The judge's step for an update that changes a link whose owners it has found live. They are
    * filed even if a fence has come since. An app that clears one of a row's several links itself
-   * takes that owner off it. A subscriber keeps its publisher's key.
+   * takes that owner off it. A subscriber gets a key's action as a plain update, and knows it by
+   * the parent that has gone, or by its publisher's key, which it keeps.
    */
   static String cut(Link link) {
     return standIn(link)
@@ -188,7 +189,8 @@ final class LooseRows {
             loose ->
                 """
                 ELSIF " claim" IS NOT NULL AND NOT %1$s AND NOT cenotaph.sweeping()
-                    AND (pg_trigger_depth() > 1 OR NOT %2$s) THEN
+                    AND (pg_trigger_depth() > 1 OR NOT %2$s
+                      OR cenotaph_private.replicating() AND (%3$s IS NOT NULL OR NOT %8$s)) THEN
                   %3$s := coalesce(%3$s, gen_random_uuid());
                   INSERT INTO cenotaph.former SELECT DISTINCT %4$s, c.subject, c.generation, %5$s, %6$s
                   FROM (%7$s) c WHERE c.standing ON CONFLICT DO NOTHING;
@@ -200,7 +202,8 @@ final class LooseRows {
                         loose.form().hash("NEW"),
                         Quote.text(loose.form().kind()),
                         loose.form().texts("NEW"),
-                        new Claims().of(link, "OLD")))
+                        new Claims().of(link, "OLD"),
+                        new Claims().joinsLiveRow((Link.Via) link, "OLD")))
         .orElse("");
   }
 

@@ -24,9 +24,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An attached PostgreSQL database, as its agent sees it. */
 public final class PostgresStore implements SharedStore {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresStore.class);
+
   private static final String REFUSALS =
       """
       SELECT boot_id, id, subject, reason, expected, observed, at_ms FROM (
@@ -44,22 +48,17 @@ public final class PostgresStore implements SharedStore {
   private final Custody custody;
   private final String address;
   private final KnownRules rules;
+  private final ErasureRecord record;
   private final Closer parts;
 
   private PostgresStore(PostgresConfig config, String node, Disk disk, Closer parts)
       throws IOException {
     this.parts = parts;
-    ErasureRecord record = parts.register(new ErasureRecord(disk));
-    database = parts.register(new Database(config, node));
+    record = parts.register(new ErasureRecord(disk));
+    database = parts.register(new Database(config, node, record));
     address = address(config);
     rules = new KnownRules(disk, config);
-    database
-        .control()
-        .stepwise(
-            sql -> {
-              record.recall(sql);
-              return rules.follow(sql);
-            });
+    database.control().stepwise(rules::follow);
     Unnameable unnameable = new Unnameable();
     verifier = new PostgresVerifier(database, new Doctor(config), unnameable, rules);
     engine = new PostgresEngine(database, record, verifier);
@@ -184,7 +183,25 @@ public final class PostgresStore implements SharedStore {
   public String lastBeat() throws IOException {
     String read = "SELECT concat(pg_sequence_last_value('cenotaph.heartbeat'))";
     database.control().stepwise(rules::follow);
+    followErasures();
     return database.control().stepwise(sql -> sql.texts(read)).get(0);
+  }
+
+  /** A broken fence must not keep a standby from taking over. */
+  private void followErasures() {
+    try {
+      database
+          .control()
+          .stepwise(
+              connection ->
+                  connection.transaction(
+                      sql -> {
+                        record.follow(sql);
+                        return true;
+                      }));
+    } catch (IOException e) {
+      LOG.debug("Cannot yet copy what the other agent's sweeps have recorded: {}", e.getMessage());
+    }
   }
 
   @Override

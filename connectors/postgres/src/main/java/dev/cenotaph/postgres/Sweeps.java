@@ -130,7 +130,7 @@ final class Sweeps {
     FormerKeys.dropUnused(sql, read, unrecorded);
     ErasureRecord.noteErasures(sql, read, unrecorded);
     JoinKeys.record(sql, read, unrecorded, cursors == null);
-    record.add(sql, read, unrecorded);
+    record.add(sql, read);
     return read;
   }
 

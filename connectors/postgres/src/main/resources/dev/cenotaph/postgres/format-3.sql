@@ -71,8 +71,16 @@ CREATE TABLE cenotaph.erasure (
   PRIMARY KEY (subject, generation)
 );
 
--- How much of each agent's own record of erasures this copy of the database has.
-CREATE TABLE cenotaph.recalled (file text PRIMARY KEY, through bigint NOT NULL);
+-- The order in which agents copy keys and erasures to their own records. It is null for older rows, and for
+-- those that came from such a record or that a subscriber noted.
+ALTER TABLE cenotaph.key ADD n bigint;
+ALTER TABLE cenotaph.key ALTER n SET DEFAULT nextval('cenotaph.key_order');
+ALTER TABLE cenotaph.erasure ADD n bigint DEFAULT nextval('cenotaph.key_order');
+CREATE INDEX ON cenotaph.key (n) WHERE n IS NOT NULL AND kind LIKE 'key %';
+CREATE INDEX ON cenotaph.erasure (n) WHERE n IS NOT NULL;
+
+-- How much of each agent's record this copy of the database has, and the last n that the record has of it.
+CREATE TABLE cenotaph.recalled (file text PRIMARY KEY, through bigint NOT NULL, copied bigint NOT NULL DEFAULT 0);
 
 -- The rules of every file that has been attached, each as a hash.
 CREATE TABLE cenotaph.description (digest text PRIMARY KEY, attached_at_ms bigint NOT NULL);

@@ -286,6 +286,35 @@ class LostParentsTest extends AttachedBank {
     assertThat(faults()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aParentThatACrashWouldEmptyIsAFaultAndSoAreTheRowsThatOneLeft(boolean crashes)
+      throws Exception {
+    addSlips();
+    server.sql("ALTER TABLE payments_new SET UNLOGGED");
+    assertThat(faults()).singleElement().asString().contains("payments_new is unlogged", "slips");
+    if (crashes) {
+      unwatched(
+          """
+          ALTER TABLE payments_new DISABLE TRIGGER zzz_cen_truncate; TRUNCATE payments_new;
+          ALTER TABLE payments_new ENABLE ALWAYS TRIGGER zzz_cen_truncate""");
+    }
+
+    server.sql("ALTER TABLE payments_new SET LOGGED");
+
+    assertThat(faults())
+        .hasSize(crashes ? 1 : 0)
+        .allMatch(fault -> fault.contains("slips has rows with no owner"));
+  }
+
+  @Test
+  void butNotIfItWouldEmptyTheJoinedTableToo() throws Exception {
+    addSlips();
+    server.sql("ALTER TABLE payments_new SET UNLOGGED; ALTER TABLE slips SET UNLOGGED");
+
+    assertThat(faults()).isEmpty();
+  }
+
   private void addSlips() throws Exception {
     add(
         "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",

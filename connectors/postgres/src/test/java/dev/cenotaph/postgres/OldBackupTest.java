@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,6 +76,51 @@ class OldBackupTest extends AttachedBank {
 
     assertFails("CE001", app, "INSERT INTO letters VALUES ('name of cy', 'late')");
     assertFails("CE001", app, "INSERT INTO letters VALUES ('name of di', 'late')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evenByAnAgentThatStoodByDuringTheSweep(boolean hasItsFile, @TempDir Path own)
+      throws Exception {
+    add("CREATE TABLE letters (name text, body text)", LETTERS.formatted(""));
+    server.dump();
+    sql(app, Bank.customer("cy", 0) + ";" + Bank.customer("di", 0));
+    erase("di");
+    try (PostgresStore standby = PostgresStore.open(config, "test", new FolderDisk(own))) {
+      if (hasItsFile) {
+        standby.lastBeat();
+      }
+      erase("cy");
+      standby.lastBeat();
+    }
+
+    folder = own;
+    restore();
+    erase("cy");
+    erase("di");
+
+    assertFails("CE001", app, "INSERT INTO letters VALUES ('name of cy', 'late')");
+    assertFails("CE001", app, "INSERT INTO letters VALUES ('name of di', 'late')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void orThatStoodByWhileADumpWasLoaded(boolean takesOver) throws Exception {
+    add("CREATE TABLE letters (name text, body text)", LETTERS.formatted(""));
+    sql(app, Bank.customer("cy", 0));
+    erase("cy");
+    store.close();
+    try (PostgresStore standby = PostgresStore.open(config, "test", new FolderDisk(folder))) {
+      server.sql("DELETE FROM cenotaph.key WHERE subject = 'cy'; DELETE FROM cenotaph.recalled");
+
+      if (takesOver) {
+        standby.engine().shutOutEarlierWriters();
+      } else {
+        standby.lastBeat();
+      }
+    }
+
+    assertThat(server.sql("SELECT kind FROM cenotaph.key WHERE subject = 'cy'")).hasSize(1);
   }
 
   @Test

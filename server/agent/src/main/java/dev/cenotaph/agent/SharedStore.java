@@ -18,8 +18,8 @@ public interface SharedStore extends ExternalStore {
   void beat() throws IOException;
 
   /**
-   * Reads the heartbeat, and changes nothing. A standby calls it ten times a second, and makes no
-   * other call that reaches the store until it takes over.
+   * Reads the heartbeat, and leaves the agent in charge undisturbed. A standby calls it ten times a
+   * second, and makes no other call that reaches the store until it takes over.
    */
   String lastBeat() throws IOException;
 

@@ -1,0 +1,31 @@
+# After a takeover and a restore, a write under an erased key was stored
+
+## Found by
+
+An independent tester of the connectors, with two agents.
+
+## How it showed
+
+Ann signed up after the backup, and the first agent swept her. The second took over, and the backup was restored. A mail to her address was then stored and read.
+
+## Cause
+
+Only the agent that swept had her keys on its disk. It gave them back to the database only when it connected, and loading a dump breaks no connection.
+
+## Fix
+
+Keys and erasures are numbered. Each agent copies those after its last number to its own file, in a sweep or while it stands by. It gives the database
+what that lacks while it stands by, and in the transaction in which it takes charge (`ErasureRecord`).
+
+## Test
+
+`OldBackupTest.evenByAnAgentThatStoodByDuringTheSweep` and `orThatStoodByWhileADumpWasLoaded`.
+
+## Cost
+
+One more column and index for recorded keys, and a few small queries at each of a standby's looks. Not measured. Keys that were swept while one agent was
+down, or in the moment before its next look, are on the other's disk alone, and come back when that one runs.
+
+## What failed
+
+At first every row of the key table counted for the last number. By reading, an app's write could then have made the standby skip a sweep that had yet to commit.
