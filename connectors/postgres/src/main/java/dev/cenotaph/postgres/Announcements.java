@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  * <p>A writer takes a shared advisory lock for each subject and each join key of a row, old and
  * new, and only then has the row judged. The agent publishes a fence, and only then lists the
  * locks. So either the agent sees the lock, or the writer meets the fence. A joined row announces
- * its key and not its owner, because the key's row may be uncommitted, or may change hands.
+ * its key and not its owner, because the key's row may be uncommitted, or may change hands. Past 32
+ * locks, a writer lists the rest in a table, which the agent probes.
  */
 final class Announcements {
   private Announcements() {}
@@ -30,7 +31,7 @@ final class Announcements {
     return "cenotaph_private.announce(" + String.join(", ", names) + ")";
   }
 
-  /** A query for the locks that stand for the subject {@code w} and the keys that it has now. */
+  /** A query for the names that stand for the subject {@code w} and the keys that it has now. */
   static String ofSubject(Schema schema) {
     OwnedRows rows = new OwnedRows(new Claims(), OwnedRows.Scope.BOTH);
     List<String> names =
@@ -43,7 +44,7 @@ final class Announcements {
                         : "SELECT " + spelling(((Link.Direct) link).type()))
             .distinct()
             .toList();
-    return "SELECT cenotaph.announcement(name) FROM (SELECT w.subject %s) names (name)"
+    return "SELECT name FROM (SELECT w.subject %s) names (name) WHERE name IS NOT NULL"
         .formatted(Quote.join(names, "", each -> " UNION ALL " + each));
   }
 

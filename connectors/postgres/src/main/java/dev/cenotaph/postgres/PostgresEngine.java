@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
@@ -69,7 +70,8 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private static final String DUE =
       "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
 
-  private static final Duration CONCEALING = Duration.ofMillis(500);
+  /** Two such waits in a row leave a node 2 s behind, at which it stops renewing its lease. */
+  private static final Duration CONCEALING = Duration.ofSeconds(1);
 
   private final Database database;
   private final Database.Link link;
@@ -79,6 +81,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private final Drain drain;
   private final Unsharing unsharing;
   private long concealedAt;
+  private Supplier<Duration> leaseLeft = () -> Duration.ZERO;
   private volatile Positions progress = Positions.NONE;
 
   PostgresEngine(Database database, ErasureRecord record, Inspector inspector) throws IOException {
@@ -90,7 +93,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     unsharing =
         new Unsharing(
             link,
-            drain,
+            new Drain(link, published::get, () -> outdateSnapshots(link)),
             new Sweeps(link, record, Sweeper.Reach.SHARED),
             inspector,
             () -> Positions.range(1, published.get()).minus(progress));
@@ -262,17 +265,19 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                   "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
         });
+    leaseLeft = left;
   }
 
   @Override
   public void conceal() {
-    conceal(CONCEALING);
+    // No lease is granted meanwhile.
+    conceal(Comparators.min(CONCEALING, leaseLeft.get().dividedBy(2)));
   }
 
   /** Only a new fence has an acknowledgement to hold back. */
   void conceal(Duration patience) {
     long position = published.get();
-    unsharing.catchUp(fences, position > concealedAt ? patience : Duration.ZERO);
+    unsharing.catchUp(fences, concealedAt, position > concealedAt ? patience : Duration.ZERO);
     concealedAt = position;
   }
 

@@ -15,6 +15,12 @@ final class SharedRows {
     return schema.tables.stream().anyMatch(table -> canExist(schema, table));
   }
 
+  /** The same by the rules alone, whatever the foreign keys are. It is true at least as often. */
+  static boolean rulesAllow(Schema schema) {
+    return schema.tables.stream()
+        .anyMatch(table -> table.listedLinks().size() > 1 || !Shares.links(table).isEmpty());
+  }
+
   static boolean canExist(Schema schema, PersonalTable table) {
     return table.listedLinks().size() > 1
         || Shares.links(table).stream().anyMatch(schema::mayShare);

@@ -28,7 +28,14 @@ final class SubjectDrain {
   private static final int MOST_REMEMBERED = 65_536;
 
   private static final String ANNOUNCED =
-      "SELECT DISTINCT w.n, lock FROM w, LATERAL (%s) own (lock) WHERE lock = ANY (?::integer[])";
+      """
+      SELECT DISTINCT w.n, lock FROM w, LATERAL (%s) own, cenotaph.announcement(name) lock
+      WHERE lock = ANY (?::integer[])""";
+
+  private static final String LISTED =
+      """
+      SELECT w.n, writer FROM w, unnest(?::integer[]) writer WHERE cenotaph_private.has_listed(
+        writer, ARRAY(SELECT DISTINCT cenotaph.listing(name) FROM (%s) own LIMIT 10001))""";
 
   /** How many rounds a subject has begun, and who is left of the last one's writers. */
   private static final class Wait {
@@ -83,30 +90,52 @@ final class SubjectDrain {
   private static boolean beginRound(Sql sql, Schema schema, Map<Target, Wait> waits)
       throws SQLException {
     List<Writer> open = Writer.list(sql, schema.tables);
-    Object announced =
-        open.stream().flatMap(writer -> writer.announced().stream()).toArray(Integer[]::new);
     List<Target> targets = List.copyOf(waits.keySet());
-    SetMultimap<Target, Integer> own = HashMultimap.create();
+    String names = Announcements.ofSubject(schema);
     sql.followIndexes();
-    Targets.of(targets).stream(
-        sql,
-        ANNOUNCED.formatted(Announcements.ofSubject(schema)),
-        row -> {
-          own.put(targets.get(row.getInt(1)), row.getInt(2));
-          return true;
-        },
-        List.of(announced));
+    SetMultimap<Target, Integer> own =
+        matches(
+            sql,
+            targets,
+            ANNOUNCED.formatted(names),
+            open.stream().flatMap(writer -> writer.announced().stream()).toList());
+    SetMultimap<Target, Integer> listers =
+        matches(
+            sql,
+            targets,
+            LISTED.formatted(names),
+            open.stream().map(Writer::lists).filter(number -> number >= 0).toList());
     waits.forEach(
         (target, wait) -> {
           wait.rounds++;
           wait.age.reset().start();
           wait.writers =
               open.stream()
-                  .filter(writer -> writer.mayWriteAnyOf(own.get(target)))
+                  .filter(
+                      writer ->
+                          writer.mayWriteAnyOf(own.get(target))
+                              || listers.containsEntry(target, writer.lists()))
                   .map(Writer::id)
                   .toList();
         });
     return true;
+  }
+
+  /** Which of these numbers the query gives for each target. */
+  private static SetMultimap<Target, Integer> matches(
+      Sql sql, List<Target> targets, String query, List<Integer> numbers) throws SQLException {
+    SetMultimap<Target, Integer> found = HashMultimap.create();
+    if (!numbers.isEmpty()) {
+      Targets.of(targets).stream(
+          sql,
+          query,
+          row -> {
+            found.put(targets.get(row.getInt(1)), row.getInt(2));
+            return true;
+          },
+          List.of((Object) numbers.toArray(Integer[]::new)));
+    }
+    return found;
   }
 
   private static void strikeEnded(List<Writer> writers, Map<Target, Wait> waits)

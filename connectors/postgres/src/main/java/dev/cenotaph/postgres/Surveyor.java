@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.cenotaph.protocol.v1.CoveredTable;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
@@ -36,6 +37,12 @@ final class Surveyor {
           + NOTE_REPAIR
           + " AND EXISTS (TABLE taken) RETURNING 1";
 
+  /** What ended writers have left. See cenotaph.listed in judge.sql. */
+  private static final String DROP_LISTED =
+      """
+      DELETE FROM cenotaph.listed WHERE ctid = ANY (ARRAY(SELECT ctid FROM cenotaph.listed LIMIT 500000))""";
+
+  private final RateLimiter tidying = RateLimiter.create(1);
   private final Database.Link link;
   private final Doctor doctor;
   private final Unnameable unnameable;
@@ -55,8 +62,9 @@ final class Surveyor {
   Survey survey() throws IOException {
     try {
       link.transaction(formerKeys::tidy);
+      dropListed();
     } catch (IOException e) {
-      LOG.debug("Cannot yet check the former holders of keys: {}", e.getMessage());
+      LOG.debug("Cannot yet tidy the records of keys: {}", e.getMessage());
     }
     Optional<Survey> unchanged = link.transaction(this::ifUnchanged);
     if (unchanged.isPresent()) {
@@ -75,6 +83,16 @@ final class Surveyor {
           return true;
         });
     return link.transaction(sql -> complete(sql, catalog.get(sql, this::tablesAndFaults)));
+  }
+
+  private void dropListed() throws IOException {
+    if (tidying.tryAcquire()) {
+      link.transaction(
+          sql -> {
+            sql.run(DROP_LISTED);
+            return true;
+          });
+    }
   }
 
   /** A survey precedes each batch of a sweep, so the usual one reads the catalogue only once. */

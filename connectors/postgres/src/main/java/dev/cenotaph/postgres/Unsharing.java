@@ -7,8 +7,10 @@ import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.Closeable;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -26,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * so until then the other owners see the erased id and the columns to be anonymized.
  *
  * <p>It has a thread of its own, because it must not wait for a pause to end, and the lease must
- * not wait for it. Like a sweep, it changes nothing during a fault: the link that it would cut may
- * be all that leads from the subject to a table that is not yet attached.
+ * not wait for it. It changes nothing during a fault that attaching one more table may mend: the
+ * link that it would cut may be all that leads from the subject to that table.
  */
 final class Unsharing implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Unsharing.class);
@@ -35,6 +37,13 @@ final class Unsharing implements Closeable {
   private static final int SUBJECTS_PER_PASS = 512;
   private static final int ROWS_PER_PASS = 4096;
   private static final int LEAST_ROWS_PER_SUBJECT = 128;
+
+  /** Enough to single out two bad subjects. The rest of the batch waits for the next pass. */
+  private static final int FAILURES_PER_PASS = 20;
+
+  /** Each attach writes these rows anew. */
+  private static final String RULES_VERSION =
+      "SELECT concat(array_agg(xmin::text ORDER BY id)) FROM cenotaph.attached";
 
   private static final String FENCES =
       "SELECT subject, generation, position FROM cenotaph.fence WHERE position = ANY (?::bigint[]) AND generation > 1";
@@ -47,14 +56,17 @@ final class Unsharing implements Closeable {
   private final ThreadLoop loop = new ThreadLoop("postgres-unsharing");
 
   /** The pass that has yet to begin. There is never more than one. */
-  private final AtomicReference<@Nullable CompletableFuture<Boolean>> queued =
-      new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Long>> queued = new AtomicReference<>();
 
   private volatile Positions done = Positions.NONE;
 
-  /** Those that failed, or whose rows were locked. They are tried again one at a time. */
+  /** Those that failed, or whose rows were locked. They are tried again in turn. */
   private Positions stuck = Positions.NONE;
 
+  /** The version of the rules, if they let no row be shared. */
+  private volatile String unshareable = "";
+
+  private int failuresLeft;
   private long lastRetried;
   private final Stopwatch sinceRetry = Stopwatch.createStarted();
 
@@ -71,73 +83,105 @@ final class Unsharing implements Closeable {
     this.unswept = unswept;
   }
 
-  /** Sees to it that a pass begins if one is needed, and waits so long for it. */
-  void catchUp(Database.Link quick, Duration patience) {
+  /** Sees to it that a pass begins if one is needed, and waits so long for the fences after one. */
+  void catchUp(Database.Link quick, long after, Duration patience) {
+    Stopwatch waited = Stopwatch.createStarted();
     try {
-      if (todo().isEmpty() || !SharedRows.canExist(quick.transaction(Schema::read))) {
+      if (todo().isEmpty() || !quick.transaction(this::canShare)) {
         return;
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Cannot yet look for shared rows: {}", e.getMessage());
       return;
     }
-    CompletableFuture<Boolean> fresh = new CompletableFuture<>();
-    CompletableFuture<Boolean> waiting = queued.compareAndExchange(null, fresh);
-    if (waiting == null) {
-      loop.execute(
-          () -> {
-            queued.set(null);
-            pass();
-            fresh.complete(true);
-          });
+    long newestLeft;
+    do {
+      long leftNanos = patience.minus(waited.elapsed()).toNanos();
+      newestLeft = nextPass().copy().completeOnTimeout(0L, leftNanos, TimeUnit.NANOSECONDS).join();
+    } while (newestLeft > after && waited.elapsed().compareTo(patience) < 0);
+  }
+
+  private boolean canShare(Sql sql) throws SQLException {
+    String version = sql.texts(RULES_VERSION).get(0);
+    if (version.equals(unshareable)) {
+      return false;
     }
-    (waiting == null ? fresh : waiting)
-        .copy()
-        .completeOnTimeout(false, patience.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
+    Schema schema = Schema.read(sql);
+    unshareable = SharedRows.rulesAllow(schema) ? "" : version;
+    return SharedRows.canExist(schema);
+  }
+
+  private CompletableFuture<Long> nextPass() {
+    CompletableFuture<Long> fresh = new CompletableFuture<>();
+    CompletableFuture<Long> waiting = queued.compareAndExchange(null, fresh);
+    if (waiting != null) {
+      return waiting;
+    }
+    loop.execute(
+        () -> {
+          queued.set(null);
+          fresh.complete(pass());
+        });
+    return fresh;
   }
 
   private Positions todo() {
     return unswept.get().minus(done);
   }
 
-  private void pass() {
+  /** Returns the newest fence for which another would do more at once, or 0. */
+  private long pass() {
     Positions todo = todo();
     stuck = stuck.intersect(todo);
     Positions fresh = todo.minus(stuck).highest(SUBJECTS_PER_PASS);
-    Positions retry = nextRetry();
+    boolean retrying = !stuck.isEmpty() && sinceRetry.elapsed().compareTo(BETWEEN_RETRIES) >= 0;
     try {
-      if (fresh.plus(retry).isEmpty()
-          || !StoreFaults.stopping(inspector.survey().getFaultsList()).isEmpty()) {
-        return;
+      if ((fresh.isEmpty() && !retrying) || mayGainATable(inspector.survey().getFaultsList())) {
+        return 0;
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Cannot yet clear shared rows: {}", e.getMessage());
-      return;
+      return 0;
     }
+    failuresLeft = FAILURES_PER_PASS;
     attempt(fresh);
-    attempt(retry);
+    if (retrying) {
+      retry();
+    }
+    Positions left = todo.minus(done).minus(stuck);
+    return failuresLeft == 0 || left.isEmpty() ? 0 : left.last();
   }
 
-  private Positions nextRetry() {
-    if (sinceRetry.elapsed().compareTo(BETWEEN_RETRIES) < 0) {
-      return Positions.NONE;
-    }
-    sinceRetry.reset().start();
+  /** A view or a setting is no such fault. A full list may leave one out. */
+  private static boolean mayGainATable(List<StoreFault> faults) {
+    return faults.size() >= Faults.MOST
+        || StoreFaults.stopping(faults).stream()
+            .anyMatch(
+                fault ->
+                    fault.getKind() != StoreFault.Kind.BROKEN_FENCE
+                        || fault.getMayHoldErasedRows());
+  }
+
+  /** Takes the next one in turn. Only if that stays stuck does the one after it have to wait. */
+  private void retry() {
     Positions later = stuck.minus(Positions.range(1, lastRetried));
     Positions next = (later.isEmpty() ? stuck : later).lowest(1);
-    lastRetried = next.isEmpty() ? 0 : next.last();
-    return next;
+    lastRetried = next.last();
+    attempt(next);
+    if (!stuck.intersect(next).isEmpty()) {
+      sinceRetry.reset().start();
+    }
   }
 
   /** A batch that fails is halved, so that one bad subject fails alone. */
   private void attempt(Positions positions) {
-    if (positions.isEmpty()) {
+    if (positions.isEmpty() || failuresLeft == 0) {
       return;
     }
     try {
       unshare(positions);
     } catch (IOException | RuntimeException e) {
+      failuresLeft--;
       if (positions.size() == 1) {
         LOG.debug("Cannot yet clear the shared rows of fence {}: {}", positions, e.getMessage());
         stuck = stuck.plus(positions);

@@ -9,9 +9,10 @@ import java.util.Set;
  * An open transaction that has locked a personal table for writing.
  *
  * @param name how an operator can find it
- * @param announced its {@link Announcements}
+ * @param announced its {@link Announcements} by locks
+ * @param lists the number under which it lists further ones, or -1
  */
-record Writer(String id, String name, Set<Integer> announced) {
+record Writer(String id, String name, Set<Integer> announced, int lists) {
   private static final int EVERYONE = 0;
 
   /** One that has a stronger lock too may be adding a table, whose rows nothing has announced. */
@@ -23,7 +24,9 @@ record Writer(String id, String name, Set<Integer> announced) {
           WHEN here AND locktype = 'advisory' AND classid = 'cenotaph.heartbeat'::regclass AND objsubid = 2
             THEN objid::integer
           WHEN personal AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
-            THEN 0 END), NULL)
+            THEN 0 END), NULL),
+        coalesce(min(objid::bigint) FILTER (WHERE here AND locktype = 'advisory'
+          AND classid = 'cenotaph.listed'::regclass AND objsubid = 2), -1)
       FROM (SELECT l.*, l.database = d.oid AS here, l.database = d.oid
           AND relation IN (SELECT relation FROM cenotaph.member WHERE id = ANY (?::integer[])) AS personal
         FROM pg_locks l, pg_database d WHERE granted AND datname = current_database()) held
@@ -35,7 +38,10 @@ record Writer(String id, String name, Set<Integer> announced) {
         OPEN,
         row ->
             new Writer(
-                row.getString(1), row.getString(2), Set.of((Integer[]) row.getArray(3).getArray())),
+                row.getString(1),
+                row.getString(2),
+                Set.of((Integer[]) row.getArray(3).getArray()),
+                row.getInt(4)),
         (Object) tables.stream().mapToInt(table -> table.id).toArray());
   }
 
@@ -49,7 +55,7 @@ record Writer(String id, String name, Set<Integer> announced) {
         .formatted(
             name,
             announced.contains(EVERYONE)
-                ? "too many subjects' rows to tell whose, or has locked a whole table"
+                ? "rows and locked a whole table, so it may be adding any subject's"
                 : "rows that may be this subject's");
   }
 }

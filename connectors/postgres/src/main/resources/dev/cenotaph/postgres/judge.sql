@@ -57,9 +57,42 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- The lock by which a writer shows the agent a subject or a join key. Zero stands for all of them.
+-- The lock by which a writer shows the agent a subject or a join key.
 CREATE OR REPLACE FUNCTION cenotaph.announcement(name text) RETURNS integer IMMUTABLE
 RETURN (hashtextextended(name COLLATE "C", 0) & 1048575) + 1;
+
+-- Past its share of the server's locks, a writer lists them here. Nobody else can see these rows before
+-- it ends, but whoever inserts an equal one has to wait. The agent deletes those that it can see.
+CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.listed (writer integer, hash integer, PRIMARY KEY (writer, hash));
+ALTER TABLE cenotaph.listed ENABLE ROW LEVEL SECURITY;
+
+CREATE OR REPLACE FUNCTION cenotaph.listing(name text) RETURNS integer IMMUTABLE
+RETURN hashtextextended(name COLLATE "C", 0) >> 32;
+
+-- Its last lock gives the number under which it lists. Like unseen(), it names the schema of all that it uses.
+CREATE OR REPLACE FUNCTION cenotaph.list(name text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  me pg_catalog.int4 := pg_catalog.int8and(pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, 2147483647);
+  locked pg_catalog.text := pg_catalog.pg_advisory_xact_lock_shared('cenotaph.listed'::pg_catalog.regclass::pg_catalog.int4, me);
+BEGIN
+  INSERT INTO cenotaph.listed VALUES (me, cenotaph.listing(name)) ON CONFLICT DO NOTHING;
+  RETURN locked;
+END $$;
+
+-- Whether an open writer may have listed any of these. Past 10,000, looking costs more than waiting.
+CREATE OR REPLACE FUNCTION cenotaph_private.has_listed(writer integer, hashes integer[]) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+BEGIN
+  IF cardinality(hashes) > 10000 THEN
+    RETURN true;
+  END IF;
+  INSERT INTO cenotaph.listed SELECT has_listed.writer, unnest(hashes) ON CONFLICT DO NOTHING;
+  RAISE 'undo';
+EXCEPTION WHEN lock_not_available THEN
+  RETURN true;
+WHEN raise_exception THEN
+  RETURN false;
+END $$;
 
 -- Shows the agent whose rows this transaction writes, before they are judged. See Announcements.java.
 -- It returns true, for a trigger's condition. Like unseen(), it names the schema of all that it uses.
@@ -76,8 +109,8 @@ BEGIN
     CONTINUE WHEN hash IS NULL OR hash OPERATOR(pg_catalog.=) ANY (known);
     -- The server has room for about 64 locks for each connection.
     IF pg_catalog.cardinality(known) OPERATOR(pg_catalog.>) 32 THEN
-      noted := pg_catalog.pg_advisory_xact_lock_shared('cenotaph.heartbeat'::pg_catalog.regclass::pg_catalog.int4, 0);
-      EXIT;
+      noted := cenotaph.list(name);
+      CONTINUE;
     END IF;
     known := pg_catalog.array_append(known, hash);
     -- An assignment costs less than PERFORM, and the lock's function gives an empty text.

@@ -132,6 +132,32 @@ class LongWritersTest extends AttachedBank {
         .hasSizeLessThanOrEqualTo(33);
   }
 
+  @Test
+  void itDelaysOnlyThoseSubjectsAndWhatItListsGoesWithIt() throws Exception {
+    sql(
+        app,
+        """
+        BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 20000) n;
+        SAVEPOINT s; INSERT INTO notes VALUES ('ann'); ROLLBACK TO s; SAVEPOINT t; INSERT INTO items VALUES (30)""");
+    sql(connect("app"), "INSERT INTO people VALUES ('pat', 3); INSERT INTO bills VALUES (3, 30)");
+
+    assertThat(erase("ann")).isEqualTo(64);
+    for (String subject : List.of("u19999", "pat")) {
+      fence(subject, 2);
+      assertWaits(subject, "process");
+    }
+
+    sql(app, "COMMIT");
+    assertThat(List.of(sweep("u19999", 100), sweep("pat", 100))).containsExactly(1L, 3L);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              store.verifier().survey();
+              assertThat(server.sql("TABLE cenotaph.listed")).isEmpty();
+            });
+  }
+
   private void assertWaits(String subject, String writer) {
     assertThatIOException()
         .isThrownBy(() -> sweep(subject, 100))

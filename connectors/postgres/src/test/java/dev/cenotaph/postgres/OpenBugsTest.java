@@ -3,10 +3,8 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,13 +13,9 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest extends AttachedBank {
   @Test
   void aSharedRowDoesNotShowItsErasedOwnerDuringAFault() throws Exception {
-    add(
-        "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('ann', 'bo')",
-        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+    addGift();
     server.sql("CREATE TABLE unlisted (gift text)");
-    fence("ann", 2);
-    store.engine().conceal(Duration.ofMinutes(1));
-    List<String> seen = sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
+    List<String> seen = giftsOnceAnnIsErased(Duration.ofMinutes(1));
 
     expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
     assertThat(seen).containsExactly("ann>bo");
@@ -69,12 +63,32 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
-  void aTransactionOfManySubjectsDelaysNobodyElsesErasure() throws Exception {
-    sql(app, "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 100) n");
-    fence("ann", 2);
-    IOException delay = catchIOException(() -> sweep("ann", 100));
+  void aLockedSharedRowDoesNotShowItsErasedOwner() throws Exception {
+    addGift();
+    sql(connect("app"), "BEGIN; SELECT FROM gifts FOR UPDATE");
+    List<String> seen = giftsOnceAnnIsErased(Duration.ofMinutes(1));
 
-    expectedToFail("known-20", () -> assertThat(delay).isNull());
-    assertThat(delay).hasMessageContaining("Waiting");
+    expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+  }
+
+  @Test
+  void aSharedRowThatTakesLongToClearDoesNotShowItsErasedOwner() throws Exception {
+    addGift();
+    sql(connect("app"), "BEGIN; INSERT INTO notes VALUES ('ann')");
+    List<String> seen = giftsOnceAnnIsErased(Duration.ofMillis(1));
+
+    expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+  }
+
+  private void addGift() throws Exception {
+    add(
+        "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('ann', 'bo')",
+        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+  }
+
+  private List<String> giftsOnceAnnIsErased(Duration patience) throws Exception {
+    fence("ann", 2);
+    store.engine().conceal(patience);
+    return sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
   }
 }

@@ -109,6 +109,68 @@ class UnsharingTest extends AttachedBank {
     awaitGifts("cy>bo:from Cy", "cy>:alone", ">bo:");
   }
 
+  @Test
+  void aFaultThatNoNewTableMendsDoesNotStopIt() throws Exception {
+    server.sql("CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
+    assertThat(store.verifier().survey().getFaultsList()).isNotEmpty();
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+
+    assertThat(sql(app, GIFTS)).contains(">bo:");
+  }
+
+  @Test
+  void theAcknowledgementWaitsForMoreThanOneBatch() throws Exception {
+    sql(app, "INSERT INTO gifts SELECT 'di', 'bo' FROM generate_series(1, 5000)");
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+
+    assertThat(sql(app, "SELECT count(*) FROM gifts WHERE sender = 'di'")).containsExactly("0");
+  }
+
+  @Test
+  void aBatchThatFailsForEveryoneIsNotTriedForEach() throws Exception {
+    server.sql(
+        """
+        INSERT INTO gifts SELECT 'u' || n, 'bo' FROM generate_series(1, 40) n;
+        CREATE SCHEMA reference; CREATE SEQUENCE reference.tries;
+        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN PERFORM nextval('reference.tries'); RAISE 'no'; END $$;
+        CREATE TRIGGER fail BEFORE UPDATE ON gifts FOR EACH ROW EXECUTE FUNCTION fail()""");
+    for (int n = 1; n <= 40; n++) {
+      fence("u" + n, 2);
+    }
+    store.engine().conceal(MINUTE);
+    assertThat(server.sql("SELECT last_value FROM reference.tries")).containsExactly("20");
+
+    server.sql("DROP TRIGGER fail ON gifts");
+
+    await()
+        .atMost(MINUTE)
+        .untilAsserted(
+            () -> {
+              store.engine().conceal();
+              assertThat(sql(app, "SELECT sender FROM gifts WHERE sender LIKE 'u%'")).isEmpty();
+            });
+  }
+
+  @Test
+  void rulesThatSharedNoRowAreReadAgainOnceTheyChange() throws Exception {
+    server.sql("DROP TABLE gifts, statements, holders CASCADE");
+    config = new PostgresConfig(config.url(), config.tables().subList(0, 3), List.of(), null, true);
+    add("SELECT 1", "");
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+
+    add(
+        "CREATE TABLE gifts (sender text, receiver text, card text); INSERT INTO gifts VALUES ('di', 'bo')",
+        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+
+    assertThat(sql(app, GIFTS)).containsExactly(">bo:");
+  }
+
   private void awaitGifts(String... expected) {
     await()
         .atMost(MINUTE)
