@@ -46,7 +46,8 @@ public interface MirroredEngine extends Engine {
   /**
    * Hides what the installed fences cannot hide alone, such as an erased owner's id in a row that
    * stays in view. It follows each install and grant of a serving store, even while sweeps are
-   * paused. Acknowledgements wait for it, so it must return within a fraction of a second.
+   * paused, and also precedes a grant that opens it. Acknowledgements and the next grant wait for
+   * it, so it must return well before a running lease ends.
    */
   default void conceal() {}
 

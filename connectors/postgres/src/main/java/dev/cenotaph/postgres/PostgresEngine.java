@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
@@ -70,8 +69,15 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private static final String DUE =
       "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
 
-  /** Two such waits in a row leave a node 2 s behind, at which it stops renewing its lease. */
-  private static final Duration CONCEALING = Duration.ofSeconds(1);
+  private static final Duration MOST_CONCEALING = Duration.ofSeconds(10);
+
+  /**
+   * No lease is granted during that wait, so it takes only part of a running one, and 3 s at most.
+   */
+  private static final String PATIENCE_MS =
+      """
+      SELECT CASE WHEN cenotaph.leased() THEN least(3000,
+        (pg_sequence_last_value('cenotaph.lease') - cenotaph.epoch() - cenotaph.now_ms()) * 3 / 5) ELSE ? END""";
 
   private final Database database;
   private final Database.Link link;
@@ -81,7 +87,6 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private final Drain drain;
   private final Unsharing unsharing;
   private long concealedAt;
-  private Supplier<Duration> leaseLeft = () -> Duration.ZERO;
   private volatile Positions progress = Positions.NONE;
 
   PostgresEngine(Database database, ErasureRecord record, Inspector inspector) throws IOException {
@@ -265,19 +270,22 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                   "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
         });
-    leaseLeft = left;
   }
 
   @Override
   public void conceal() {
-    // No lease is granted meanwhile.
-    conceal(Comparators.min(CONCEALING, leaseLeft.get().dividedBy(2)));
+    conceal(sql -> Duration.ofMillis(sql.number(PATIENCE_MS, MOST_CONCEALING.toMillis())));
+  }
+
+  void conceal(Duration patience) {
+    conceal(sql -> patience);
   }
 
   /** Only a new fence has an acknowledgement to hold back. */
-  void conceal(Duration patience) {
+  private void conceal(Sql.Work<Duration> patience) {
     long position = published.get();
-    unsharing.catchUp(fences, concealedAt, position > concealedAt ? patience : Duration.ZERO);
+    unsharing.catchUp(
+        fences, concealedAt, position > concealedAt ? patience : sql -> Duration.ZERO);
     concealedAt = position;
   }
 

@@ -34,11 +34,11 @@ import org.slf4j.LoggerFactory;
 final class Unsharing implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Unsharing.class);
   private static final Duration BETWEEN_RETRIES = Duration.ofSeconds(2);
-  private static final int SUBJECTS_PER_PASS = 512;
+  private static final int SUBJECTS_PER_PASS = 2048;
   private static final int ROWS_PER_PASS = 4096;
-  private static final int LEAST_ROWS_PER_SUBJECT = 128;
+  private static final int LEAST_ROWS_PER_SUBJECT = 32;
 
-  /** Enough to single out two bad subjects. The rest of the batch waits for the next pass. */
+  /** Enough to single out a bad subject. The rest of the batch waits for the next pass. */
   private static final int FAILURES_PER_PASS = 20;
 
   /** Each attach writes these rows anew. */
@@ -84,12 +84,14 @@ final class Unsharing implements Closeable {
   }
 
   /** Sees to it that a pass begins if one is needed, and waits so long for the fences after one. */
-  void catchUp(Database.Link quick, long after, Duration patience) {
+  void catchUp(Database.Link quick, long after, Sql.Work<Duration> howLong) {
     Stopwatch waited = Stopwatch.createStarted();
+    Duration patience;
     try {
       if (todo().isEmpty() || !quick.transaction(this::canShare)) {
         return;
       }
+      patience = quick.stepwise(howLong);
     } catch (IOException | RuntimeException e) {
       LOG.debug("Cannot yet look for shared rows: {}", e.getMessage());
       return;

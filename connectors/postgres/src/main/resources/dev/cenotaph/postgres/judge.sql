@@ -191,13 +191,42 @@ CREATE OR REPLACE FUNCTION cenotaph_private.replicating() RETURNS boolean STABLE
 RETURN current_setting('session_replication_role') = 'replica'
   AND EXISTS (SELECT FROM pg_stat_get_subscription(NULL) WHERE pid = pg_backend_pid());
 
+-- Whether the running SQL has a MERGE that sets this column in some of its updates and not in others.
+-- The server fires a column's trigger for them all, so only the text shows it.
+CREATE OR REPLACE FUNCTION cenotaph.sets_in_part(column_name text, context text) RETURNS boolean STABLE
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  code text := concat_ws(';', context, current_query(),
+    (SELECT string_agg(p.statement, ';') FROM regexp_matches(context || current_query(), '\mexecute\s+"?(\w+)', 'gi') run
+      JOIN pg_prepared_statements p ON lower(p.name) = lower(run[1])),
+    (SELECT string_agg(pg_get_functiondef(p.oid), ';') FROM regexp_matches(context, '"([^"\s]+)"', 'g') called
+      JOIN pg_proc p ON proname = called[1]::name JOIN pg_language l ON l.oid = prolang AND lanname = 'sql'));
+BEGIN
+  RETURN code ~* '\mmerge\M' AND EXISTS (
+    SELECT FROM regexp_split_to_table(
+        regexp_replace(code, '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|''[^'']*''', ' ', 'g'), ';') WITH ORDINALITY s (statement, n),
+      regexp_split_to_table(statement, '\mwhen\s+(not\s+)?matched\M', 'i') branch,
+      substring(branch FROM '(?i)\mthen\s+update\s+set\M(.*)') assignments
+    WHERE assignments IS NOT NULL GROUP BY n
+    HAVING count(DISTINCT assignments ~* format('(^|[,(])\s*"?%s"?\s*[=,)]', regexp_replace(column_name, '(\W)', '\\\1', 'g'))) = 2);
+END $$;
+
 -- Fires only for an UPDATE that sets a generation column, and notes that for observed(). Otherwise
 -- a stale UPDATE could not be told from a current one, since it inherits the row's generation.
 CREATE OR REPLACE FUNCTION cenotaph_private.note_stated() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   fields jsonb := to_jsonb(NEW);
+  context text;
 BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF fields -> TG_ARGV[2] = to_jsonb(OLD) -> TG_ARGV[2] AND fields -> TG_ARGV[2] IS DISTINCT FROM
+        nullif(current_setting('cenotaph.carried', true), '')::jsonb -> (fields ->> TG_ARGV[1])
+      AND cenotaph.sets_in_part(TG_ARGV[2], context) THEN
+    RAISE WARNING 'cenotaph: only some of this MERGE''s updates set %, so none of them states a generation', TG_ARGV[2]
+      USING HINT = 'Set it in each of them, or call cenotaph.carry first.';
+    RETURN NEW;
+  END IF;
   PERFORM set_config(format('cenotaph.stated_%s_%s', TG_ARGV[0], pg_trigger_depth()),
     TG_RELID || OLD.ctid::text, true);
   IF fields ->> TG_ARGV[1] IS NOT NULL THEN

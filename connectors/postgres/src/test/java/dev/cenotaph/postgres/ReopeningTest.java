@@ -53,6 +53,32 @@ class ReopeningTest extends AttachedBank {
     assertThat(refusals()).hasSize(6).containsOnly("ann STALE_GENERATION 3 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s",
+        "PREPARE job AS %s; EXECUTE job",
+        "DO $$ BEGIN %s; END $$",
+        "CREATE OR REPLACE FUNCTION pg_temp.job() RETURNS void LANGUAGE sql AS $$ %s $$; SELECT pg_temp.job()"
+      })
+  void aMergeMustStateItInEachUpdate(String around) throws Exception {
+    reopenAnn();
+    String merge =
+        """
+        MERGE INTO accounts USING (SELECT %d AS seen) job ON customer = 'ann'
+        WHEN MATCHED AND seen > 1 THEN UPDATE SET name = 'it''s; new', "cenotaph_generation" = seen
+        WHEN MATCHED THEN /* no, cenotaph_generation = */ UPDATE SET name = 'other' %s""";
+    String stated = ", cenotaph_generation = 3";
+
+    assertFails("CE001", app, around.formatted(merge.formatted(1, "")));
+
+    assertThat(refusals()).containsExactly("ann STALE_GENERATION 3 1");
+    sql(connect("app"), around.formatted(merge.formatted(1, stated)));
+    sql(
+        connect("app"),
+        "SELECT cenotaph.carry('ann', 3);" + around.formatted(merge.formatted(3, "")));
+  }
+
   @Test
   void aForeignKeysActionNeedNot() throws Exception {
     reopenAnn();

@@ -195,6 +195,10 @@ public final class Mirror {
           if (last >= first) {
             engine.install(fences.read(first, last), fences.headAt(last));
           }
+          if (grant && !leased()) {
+            // Erasures may have been acknowledged while the engine was closed.
+            engine.conceal();
+          }
           if (grant) {
             engine.grant(() -> end.left(loop));
             grantedUntil = end.nanos();

@@ -71,6 +71,16 @@ class MirrorTest {
   }
 
   @Test
+  void aClosedEngineConcealsBeforeItOpens() {
+    authority.fence("ann");
+    start();
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(database.leased()).isTrue();
+    assertThat(database.concealedWhileClosed).isEqualTo(1);
+  }
+
+  @Test
   void aQuarantinedEngineLosesItsLeaseUntilItIsSwept() {
     authority.confirmed = Positions.of(authority.fence("ann"));
     database.leaseEndsAt = loop.nanos() + Duration.ofMinutes(1).toNanos();
@@ -241,6 +251,7 @@ class MirrorTest {
     long rows;
     int sweeps;
     long concealedUnreported;
+    long concealedWhileClosed;
 
     boolean leased() {
       return leaseEndsAt - loop.nanos() > 0;
@@ -271,6 +282,9 @@ class MirrorTest {
 
     @Override
     public void conceal() {
+      if (!leased()) {
+        concealedWhileClosed = head.getPosition();
+      }
       if (authority.reported < head.getPosition()) {
         concealedUnreported = head.getPosition();
       }
