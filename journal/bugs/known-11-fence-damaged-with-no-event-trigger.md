@@ -6,29 +6,36 @@ The project's own manual.
 
 ## How it showed
 
-After `DISABLE TRIGGER USER`, a stale write to a joined table was stored with no event. After `DROP POLICY`, erased rows show. Each lasts until the
-agent's next survey.
+After `DISABLE TRIGGER USER`, a stale write to a joined table was stored with no event. After `DROP POLICY`, erased rows showed. Each lasted until the
+agent's next survey. A stale write through a superuser's view was stored for as long as the view stood.
 
 ## Cause
 
-Only an event trigger runs inside the damaging statement, and only an administrator can add one.
+Only an event trigger runs inside the damaging statement, and only an administrator can add one. A superuser's view skips the policy, and a table with one subject column
+skipped its trigger for any caller whom the policy binds.
 
 ## Fix
 
-The policy now refuses writes with `CE002` while the judge's trigger is off. The test is folded into each plan, so a prepared statement does not pay
-for it.
+- The policy refuses writes with `CE002` while the judge's trigger is off. That now holds for a statement that waited for the `ALTER TABLE`, and an older snapshot gets `40001`.
+- The fence is two equal policies, so either can be dropped or altered. The server runs equal policies once for a read.
+- The trigger judges every write, whoever makes it.
 
-Still open: a dropped policy, writes by roles that bypass row-level security, and a superuser's view that the agent has no right to change.
+Still open:
+
+- Reads with row-level security disabled, with both policies gone, or through a superuser's view. These cannot be fixed. A policy is the only code of ours that a read runs, and here
+  the server runs none, so the read is the same as in a database that was never attached. The agent has no right to alter or revoke a superuser's view.
+- Writes by a role that bypasses row-level security while the triggers are off. The rows are hidden, and the repair has every erasure verified again.
 
 ## Test
 
-`StaleWritersTest.noWriteIsTakenWhileTheJudgeIsDisabled`. `OpenBugsTest.aDroppedPolicyShowsNoErasedRowWithNoEventTrigger` is expected to fail.
+`SecondGuardsTest` and `StaleWritersTest.noWriteIsTakenWhileTheJudgeIsDisabled`. Three tests in `OpenBugsTest` are expected to fail.
 
 ## Cost
 
-One look at the catalogue when a write is planned.
+With known-16's fix, by `examples/postgres/bench` against the commit before, as medians of 5 rounds at a load of 35 to 54: server CPU rose 1.05 times for a one-row insert,
+1.24 for 100 rows, 1.13 for an update, 1.03 for a prepared read and 1.38 for one that is not prepared.
 
 ## What failed
 
-Nothing was built for reads. A policy is the only thing that PostgreSQL runs for a read of a table, and whatever drops one, or disables row-level
-security, would take a second one too.
+A `CHECK` constraint that calls `require_judge` binds every role, and on a real server it did stop a superuser's insert with the triggers off. It also broke ordinary migrations, with errors that name no way on.
+As `NO INHERIT`, it failed `CREATE TABLE (LIKE t INCLUDING ALL) PARTITION BY`. Otherwise it failed `ATTACH PARTITION` and `INHERIT`. So it was left out.

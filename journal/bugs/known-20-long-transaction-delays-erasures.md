@@ -1,4 +1,4 @@
-# One long PostgreSQL transaction delayed every erasure (open for bulk writers)
+# One long PostgreSQL transaction delayed every erasure
 
 ## Found by
 
@@ -18,16 +18,19 @@ A writer takes a shared advisory lock for each subject and join key of a row bef
 the sweep waits only for those whose locks name its subject or that subject's keys, once for each join. The erasure names the process, or the
 prepared transaction's id. A statement that began before the fence, and reaches the subject later, has that row judged by the newest fences.
 
-Still open: the server's lock table is small and fixed, so after 32 locks a writer takes one that stands for everyone.
+The server's lock table is small and fixed, so after 32 locks a writer inserts further hashes into an unlogged table. The agent cannot see those rows, but an insert of an equal
+one waits for them. So it probes with its subject's hashes, takes a lock timeout for a match, and rolls back.
+
+A writer that has also locked a whole table may be attaching anyone's rows, so every sweep waits for it.
 
 ## Test
 
-`LongWritersTest`. `OpenBugsTest.aTransactionOfManySubjectsDelaysNobodyElsesErasure` is expected to fail.
+`LongWritersTest`.
 
 ## Cost
 
-One function call for each written row, and a lock for each new subject or key. A snapshot that is older than the newest fence asks the second
-connection once for each new subject, and for each row once it is past the 32 locks. Any role can see in `pg_locks` 20 bits of a hash of the ids that are being written.
+One function call for each written row, and a lock for each new subject or key. Past 32, each costs an insert, which the agent deletes. A snapshot that is older than the newest fence asks the second
+connection for each row. Any role can see in `pg_locks` 20 bits of a hash of the ids that are being written.
 
 ## What failed
 

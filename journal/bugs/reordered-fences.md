@@ -1,4 +1,4 @@
-# Deleted fences cannot be installed again in a database whose fences were reordered
+# Deleted fences could not be installed again in a database whose fences were reordered
 
 ## Found by
 
@@ -11,20 +11,21 @@ deleted. The next claim noticed, and installing the log again failed on `fence_p
 
 ## Cause
 
-A claim that finds fences missing sets the installed position to 0. The install then gives each fence its place in the log, where
+A claim that finds fences missing sets the installed position to 0. The install then gave each fence its place in the log, where
 a reordered fence that survived may stand.
 
 ## Fix
 
-None yet. It takes both a recovery that reorders the log and a deletion from the private table.
+While the table has fences beyond the installed position, `refill` installs only those that are missing. One whose place is taken gets the next free one,
+or else an earlier one, so no position passes the log's length.
 
 ## Test
 
-`ReorderedFencesTest.theNewestAreInstalledAgainAfterSomeoneDeletedThem` is expected to fail.
+`ReorderedFencesTest.theNewestAreInstalledAgainAfterSomeoneDeletedThem`. Four of its five cases failed without the fix.
 
 ## Cost
 
-None.
+One more query for each install. A refill goes row by row.
 
 ## What failed
 
