@@ -7,7 +7,7 @@ The developers, who had written both into the manual as limits.
 ## How it showed
 
 `kunde` above `ann` and `bob`, in a file with no named column, was erased as an id. And a row in PostgreSQL whose subject has a
-space, a letter outside ASCII or over 128 characters raises an alert, but no erasure can name it.
+space, a letter outside ASCII or over 128 characters raised an alert, but no erasure could name it.
 
 ## Cause
 
@@ -20,11 +20,14 @@ The usual heading words of seven more languages are refused, and so is a first l
 another language, above ids that are themselves plain lower-case words, cannot be told from an id by any reader: the same bytes are
 a right list for another company. The preview shows it, and it erases nobody unless a customer has that id.
 
-Wider ids were not attempted. They change the fence log's format, and how both connectors compare ids.
+The audit trail already wrote an invalid id as `invalid:` and its URL encoding. That is now the subject's name in requests too. The PostgreSQL connector
+turns it back at its edge, so the fence and the sweep compare the stored id, and indexes serve them. The API's refusal of the plain id says so.
+
+Still open: a name of over 128 characters, and an id outside ASCII in a database that is not `UTF8`, where a fence that cannot be stored would close it.
 
 ## Test
 
-The `kunde` rows of `SubjectFileTest`. `ErasureRoutesTest.anIdThatAnExternalStoreMayHoldCanBeErased` is expected to fail.
+The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which `aLongOneHasAName` is expected to fail.
 
 ## Cost
 
@@ -33,3 +36,6 @@ A list that begins with a customer called `kunde` needs the line `subject` above
 ## What failed
 
 Requiring a header in every file would close the first half, and break the documented list of one id a line.
+
+Wider ids were rejected after reading their uses: the fence log, the shard hash, four engines and Redis's keys all take a character for a byte. A hash would name a long id,
+but no index leads from it to the rows.

@@ -1,10 +1,14 @@
 package dev.cenotaph.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for subject ids and row keys. */
 public final class Ids {
   public static final int MAX_LENGTH = 128;
+  public static final String ESCAPED = "invalid:";
 
   private Ids() {}
 
@@ -26,6 +30,11 @@ public final class Ids {
   /** Returns a valid subject id, or throws {@link IllegalArgumentException} naming the cause. */
   public static String subject(String subject) {
     return check("A subject id ", subject);
+  }
+
+  /** A valid id as it is, and any other in the form that names it. That may still be too long. */
+  public static String escape(String stored) {
+    return flaw(stored) == null ? stored : ESCAPED + URLEncoder.encode(stored, UTF_8);
   }
 
   /** Returns a valid row key, or throws {@link IllegalArgumentException} naming the cause. */

@@ -61,7 +61,8 @@ final class CoOwners {
       return;
     }
     Map<String, String> sweptFor = new HashMap<>();
-    gone.forEach(row -> sweptFor.put(row.id(), row.owner().subject()));
+    StoredIds ids = StoredIds.of(sql);
+    gone.forEach(row -> sweptFor.put(row.id(), ids.stored(row.owner().subject())[0]));
     List<Named> owed =
         named.stream()
             .filter(
@@ -84,7 +85,7 @@ final class CoOwners {
     if (!subjects.isEmpty()) {
       sql.run(
           CREDIT,
-          subjects.toArray(String[]::new),
+          StoredIds.of(sql).stored(subjects.toArray(String[]::new)),
           subjects.stream().mapToLong(each -> Generations.FIRST).toArray());
     }
   }

@@ -125,12 +125,18 @@ final class HeapScan implements RowScan {
                 new Row(
                     row.getString(1), row.getLong(2), ByteString.copyFromUtf8(row.getString(3))),
             places);
-    if (rows.removeIf(row -> Ids.flaw(row.subject()) != null) && !root.directLinks().isEmpty()) {
+    StoredIds ids = StoredIds.of(sql);
+    if (!root.directLinks().isEmpty()
+        && rows.stream()
+            .anyMatch(row -> Ids.flaw(row.subject()) != null || !ids.nameable(row.subject()))) {
       unnameable.foundIn(root.name, Unnameable.INVALID_ID);
     } else if (Unnameable.hasOwnerless(sql, schema, root, PAGES.formatted(table.name()), places)) {
       unnameable.foundIn(root.name, Unnameable.OWNERLESS);
     }
-    return rows;
+    return rows.stream()
+        .filter(row -> ids.nameable(row.subject()))
+        .map(row -> new Row(Ids.escape(row.subject()), row.generation(), row.locator()))
+        .toList();
   }
 
   /** A sweep comes first, because other rows of the subject may refer to these. */

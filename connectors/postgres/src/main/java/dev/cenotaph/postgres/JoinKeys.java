@@ -73,7 +73,7 @@ final class JoinKeys {
    * That an entry of {@code cenotaph.key} or {@code cenotaph.former} is of the subject {@code w}.
    */
   static String ofSubject(String entry, KeyForm form) {
-    return "%1$s.subject || ' ' || %1$s.kind = w.subject || ' ' || %2$s"
+    return "%1$s.subject || ' ' || %1$s.kind = w.subject || ' ' || %2$s AND %1$s.kind = %2$s"
         .formatted(entry, Quote.text(form.kind()));
   }
 
@@ -176,7 +176,9 @@ final class JoinKeys {
         && sql.number(PAGES, link.table().id) > MOST_PAGES_TO_SCAN;
   }
 
-  static void dropHints(Sql sql, Object subjects) throws SQLException {
-    sql.run("DELETE FROM cenotaph.hint WHERE subject = ANY (?::text[])", subjects);
+  static void dropHints(Sql sql, String[] subjects) throws SQLException {
+    sql.run(
+        "DELETE FROM cenotaph.hint WHERE subject = ANY (?::text[])",
+        (Object) StoredIds.of(sql).stored(subjects));
   }
 }

@@ -8,6 +8,7 @@ import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
@@ -210,7 +211,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                         + " WHERE position > ? ORDER BY position LIMIT 4096",
                     row ->
                         MirrorPage.Entry.newBuilder()
-                            .setSubject(row.getString(1))
+                            .setSubject(Ids.escape(row.getString(1)))
                             .setGeneration(row.getLong(2))
                             .setPosition(row.getLong(3))
                             .build(),
@@ -230,7 +231,8 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     long end = through.getPosition();
     long after = end - added.size();
     long held = sql.number("SELECT position FROM cenotaph.state");
-    Object subjects = added.stream().map(Fence::getSubject).toArray(String[]::new);
+    Object subjects =
+        StoredIds.of(sql).stored(added.stream().map(Fence::getSubject).toArray(String[]::new));
     Object generations = added.stream().mapToLong(Fence::getGeneration).toArray();
     if (sql.holds("SELECT max(position) > ? FROM cenotaph.fence", held)) {
       sql.run("SELECT cenotaph_private.refill(?, ?, ?)", after, subjects, generations);

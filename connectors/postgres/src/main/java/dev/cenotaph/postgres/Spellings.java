@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import dev.cenotaph.protocol.Ids;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -36,7 +37,7 @@ final class Spellings {
                 printsOneWay ? Targets.id(type) + "::text <> w.subject" : "true",
                 OwnedRows.sameValue(link, "t"),
                 new Claims().current(link, "t")),
-            row -> found.put(row.getInt(1), row.getString(2)));
+            row -> found.put(row.getInt(1), Ids.escape(row.getString(2))));
       }
     }
     return found;

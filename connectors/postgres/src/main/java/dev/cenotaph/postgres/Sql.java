@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 
 /** One connection, which is never opened again. Threads take turns at its transactions. */
 final class Sql implements Closeable {
@@ -90,6 +91,11 @@ final class Sql implements Closeable {
     } catch (SQLException e) {
       throw failure(e);
     }
+  }
+
+  boolean storesUnicode() throws SQLException {
+    return "UTF8"
+        .equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"));
   }
 
   void script(String statements) throws SQLException {

@@ -87,7 +87,9 @@ final class Sweeper {
    * Returns how many of each target's rows were deleted, anonymized or left to their other owners.
    */
   Map<Target, Long> sweep(Reach reach) throws SQLException {
-    sql.run("SELECT cenotaph_private.begin_sweep(?)", (Object) targets.subjects());
+    sql.run(
+        "SELECT cenotaph_private.begin_sweep(?)",
+        (Object) StoredIds.of(sql).stored(targets.subjects()));
     for (PersonalTable table : schema.tables) {
       if (table.anonymizes() || table.links.size() > 1) {
         for (Link link : table.links) {

@@ -49,27 +49,29 @@ record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, 
 
   /** Runs a query that follows the WITH clause of {@code w}. */
   <T> List<T> query(Sql sql, String query, Sql.Reader<T> reader) throws SQLException {
-    return list.isEmpty() ? List.of() : sql.list(RELATION + query, reader, values());
+    return list.isEmpty() ? List.of() : sql.list(RELATION + query, reader, values(sql));
   }
 
   void run(Sql sql, String statement) throws SQLException {
     if (!list.isEmpty()) {
-      sql.run(RELATION + statement, values());
+      sql.run(RELATION + statement, values(sql));
     }
   }
 
   void stream(Sql sql, String query, Sql.Reader<Boolean> wantsMore, List<Object> more)
       throws SQLException {
-    sql.stream(RELATION + query, wantsMore, values(more));
+    sql.stream(RELATION + query, wantsMore, values(sql, more));
   }
 
   /** Opens a cursor that outlasts the transaction. */
   void declare(Sql sql, String cursor, String query, List<Object> more) throws SQLException {
-    sql.run("DECLARE " + cursor + " SCROLL CURSOR WITH HOLD FOR " + RELATION + query, values(more));
+    sql.run(
+        "DECLARE " + cursor + " SCROLL CURSOR WITH HOLD FOR " + RELATION + query,
+        values(sql, more));
   }
 
-  private Object[] values(List<Object> more) {
-    List<Object> values = new ArrayList<>(List.of(values()));
+  private Object[] values(Sql sql, List<Object> more) throws SQLException {
+    List<Object> values = new ArrayList<>(List.of(values(sql)));
     values.addAll(more);
     return values.toArray();
   }
@@ -78,10 +80,10 @@ record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, 
     return texts(Target::subject);
   }
 
-  private Object[] values() {
+  private Object[] values(Sql sql) throws SQLException {
     return new Object[] {
       IntStream.range(0, list.size()).toArray(),
-      subjects(),
+      StoredIds.of(sql).stored(subjects()),
       list.stream().mapToLong(Target::throughGeneration).toArray(),
       list.stream().mapToLong(room).toArray(),
       texts(from),

@@ -25,7 +25,7 @@ final class UndatedRows {
 
   /** Throws if any of these subjects has such rows. */
   static void requireNone(Sql sql, String... subjects) throws SQLException, IOException {
-    for (String table : sql.texts(OF_SUBJECTS, (Object) subjects)) {
+    for (String table : sql.texts(OF_SUBJECTS, (Object) StoredIds.of(sql).stored(subjects))) {
       throw new IOException(
           "%s has rows that may be this subject's from before its erasure, or may be new. %s"
               .formatted(table, WAY_OUT));

@@ -7,13 +7,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The tables with rows that no request could ever erase: their subject is no valid id, or their
+ * The tables with rows that no plain request would erase: their subject is no valid id, or their
  * join leads to no row, as with the address that a customer has moved from.
  */
 final class Unnameable {
   static final String INVALID_ID =
       "has rows whose subject is no valid id (1 to 128 printable ASCII characters, with no space),"
-          + " so no request can erase them; correct those ids";
+          + " so a request must name it as \"invalid:\" and its URL encoding, within that length; correct those ids";
 
   static final String OWNERLESS =
       "has rows that join no owner's row, so no request can erase them; delete them or give them"

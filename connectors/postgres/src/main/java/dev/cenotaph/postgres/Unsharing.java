@@ -6,6 +6,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.Closeable;
@@ -205,7 +206,7 @@ final class Unsharing implements Closeable {
               row -> {
                 long through = Generations.deadThrough(row.getLong(2));
                 return fences.merge(
-                    new Target(row.getString(1), through), row.getLong(3), Math::max);
+                    new Target(Ids.escape(row.getString(1)), through), row.getLong(3), Math::max);
               },
               (Object) positions.stream().toArray());
         });

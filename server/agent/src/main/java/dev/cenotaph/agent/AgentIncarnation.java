@@ -1,6 +1,5 @@
 package dev.cenotaph.agent;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -18,7 +17,6 @@ import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -120,10 +118,7 @@ final class AgentIncarnation implements Closeable {
   private static RefusalBatch withValidIds(RefusalBatch batch) {
     RefusalBatch.Builder valid = batch.toBuilder();
     for (Refusal.Builder event : valid.getRefusalsBuilderList()) {
-      if (Ids.flaw(event.getSubject()) != null) {
-        String escaped = "invalid:" + URLEncoder.encode(event.getSubject(), UTF_8);
-        event.setSubject(Ascii.truncate(escaped, Ids.MAX_LENGTH, ""));
-      }
+      event.setSubject(Ascii.truncate(Ids.escape(event.getSubject()), Ids.MAX_LENGTH, ""));
     }
     return valid.build();
   }

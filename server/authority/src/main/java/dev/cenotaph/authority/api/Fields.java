@@ -20,7 +20,14 @@ final class Fields {
   static String subject(String what, @Nullable String id) {
     checkArgument(id != null, "%s is required, as a JSON string", what);
     String flaw = Ids.flaw(id);
-    checkArgument(flaw == null, "%s %s", what, flaw);
+    checkArgument(
+        flaw == null,
+        "%s %s%s",
+        what,
+        flaw,
+        id.isEmpty() || Ids.flaw(Ids.escape(id)) != null
+            ? ""
+            : ". If PostgreSQL holds that id, name it as invalid: and its URL encoding");
     return id;
   }
 

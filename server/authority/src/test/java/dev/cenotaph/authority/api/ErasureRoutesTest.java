@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.authority.api.ApiFixture.Answer;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Role;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +91,10 @@ class ErasureRoutesTest extends ApiTest {
     assertThat(api.post("/v1/erasures", "{'subject': 'zoe@example.test'}").status()).isEqualTo(202);
     Answer answer = api.post("/v1/erasures", "{'subject': 'zo\\u00eb@example.test'}");
 
-    KnownBug.expectedToFail("known-30", () -> assertThat(answer.status()).isEqualTo(202));
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(answer.json().toString()).contains("as invalid: and its URL encoding");
+    assertThat(api.post("/v1/erasures", "{'subject': 'invalid:zo%C3%AB%40example.test'}").status())
+        .isEqualTo(202);
   }
 
   @Test
