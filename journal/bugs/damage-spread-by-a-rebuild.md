@@ -2,11 +2,12 @@
 
 ## Found by
 
-The developer who fixed the same mistake for replicas, by reading.
+The developer who fixed the same mistake for replicas, by reading. An independent tester of the operator's tools then showed it on real nodes (ops6-2),
+where one bit reached all three copies. That script passes with the fix.
 
 ## How it showed
 
-Shown by a test, not on separate processes. One bit of a primary's blob pack was changed, and a follower lost its disk. The follower
+In a test, one bit of a primary's blob pack was changed, and a follower lost its disk. The follower
 was rebuilt, and could not read that row once it led, though the third copy was sound. A second rebuild would have left no sound
 copy.
 

@@ -16,11 +16,16 @@ public final class ManualLoop implements Loop {
 
   public void pass(Duration time) {
     long until = now + time.toNanos();
-    while (!tasks.isEmpty() && tasks.peek().at <= until) {
-      now = tasks.peek().at;
+    while (!tasks.isEmpty() && tasks.peek().at <= until && now <= until) {
+      now = Math.max(now, tasks.peek().at);
       tasks.remove().run.run();
     }
-    now = until;
+    now = Math.max(now, until);
+  }
+
+  /** For a task that takes time. The others run late. */
+  public void spend(Duration time) {
+    now += time.toNanos();
   }
 
   /** Sets the time of day, while no time passes. */

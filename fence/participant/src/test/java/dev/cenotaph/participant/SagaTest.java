@@ -3,9 +3,12 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.SweepReport;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,22 @@ class SagaTest extends Scenario {
     assertThat(authority.confirmed).isEqualTo(Positions.of(whale));
     assertThat(failedSweeps).isGreaterThan(1000);
     assertThat(failedSweepsAtFirstCount).isLessThan(300);
+  }
+
+  @Test
+  void oneOfThousandsThatFailIsRetriedOnTimeSoThatAnAlertIsRaised() {
+    failedSweepTakes = Duration.ofMillis(1);
+    for (int i = 1; i <= 20_000; i++) {
+      sweeperFailsOn.add("s" + i);
+      authority.fence("s" + i);
+    }
+    pass(30_000);
+
+    Multiset<Long> failures = HashMultiset.create();
+    authority.reports.forEach(
+        report -> failures.add(report.getPosition(), report.getFailedAttempts()));
+    assertThat(failures.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0))
+        .isGreaterThanOrEqualTo(8);
   }
 
   @Test

@@ -74,6 +74,7 @@ abstract class Scenario {
   final List<Row> rows = new ArrayList<>();
   final Set<String> sweeperSkips = new HashSet<>();
   final Set<String> sweeperFailsOn = new HashSet<>();
+  Duration failedSweepTakes = Duration.ZERO;
   int failedSweeps;
   int failedSweepsAtFirstCount = -1;
   Positions progress = Positions.NONE;
@@ -149,6 +150,7 @@ abstract class Scenario {
     public long[] sweep(List<Target> targets, int limit) throws IOException {
       if (targets.stream().anyMatch(target -> sweeperFailsOn.contains(target.subject()))) {
         failedSweeps++;
+        loop.spend(failedSweepTakes);
         throw new IOException("bad sector");
       }
       long[] removed = new long[targets.size()];

@@ -67,6 +67,9 @@ public final class JournaledEngine implements Engine, Closeable {
     }
     RowEngine rows = opener.open(folder.resolve(ROWS));
     try {
+      if (rows.openedUnflushed() && !saved.equals(ResumePoint.NONE)) {
+        throw new IOException(folder + " has lost some of its files; empty it or restore a backup");
+      }
       return new JournaledEngine(folder, rows, saved);
     } catch (IOException | RuntimeException e) {
       rows.close();

@@ -47,6 +47,11 @@ public interface RowEngine extends Closeable {
    */
   void snapshot(Path folder) throws IOException;
 
+  /** Whether it found no trace of a flush when it opened. One that cannot tell says no. */
+  default boolean openedUnflushed() {
+    return false;
+  }
+
   /**
    * Reads all that is stored, and throws if any of it is damaged. A purge meanwhile may fail it.
    */

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.kv.KeyValueEngine;
+import dev.cenotaph.engines.search.SearchEngine;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -243,6 +245,25 @@ class JournaledEngineTest {
     MoreFiles.deleteRecursively(folder.resolve("data/rows"));
 
     assertThatThrownBy(this::open).hasMessageContaining("has lost its rows");
+  }
+
+  @Test
+  void aSearchIndexThatHasLostItsCommitDoesNotOpenEmpty() throws IOException {
+    Path data = folder.resolve("search");
+    try (var search = JournaledEngine.open(data, SearchEngine::new)) {
+      search.apply(List.of(put(1, "ann", 1, "k", "text")));
+      search.checkpoint(new LogMarker(7, 1));
+    }
+    for (Path file : FileTrees.walk(data)) {
+      if (file.getFileName().toString().startsWith("segments_")) {
+        Files.delete(file);
+      }
+    }
+
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(() -> JournaledEngine.open(data, SearchEngine::new))
+          .hasMessageContaining("has lost some of its files");
+    }
   }
 
   private void write(String subject, long generation) throws IOException {

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant.saga;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
@@ -13,6 +15,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +58,12 @@ final class Exceptions {
       new PriorityQueue<>(
           Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
               .thenComparingLong(sweep -> sweep.position));
+
+  /**
+   * The one that has failed most does not wait its turn. Among thousands, none would otherwise fail
+   * often enough for an alert until much later.
+   */
+  private @Nullable Sweep mostFailed;
 
   /** The parked positions that wait for the next round, and those left in the present one. */
   private Positions parked = Positions.NONE;
@@ -111,8 +120,11 @@ final class Exceptions {
   }
 
   private boolean anyFailingDue() {
-    Sweep next = failing.peek();
-    return next != null && next.dueAt - loop.nanos() <= 0;
+    return isDue(failing.peek());
+  }
+
+  private boolean isDue(@Nullable Sweep sweep) {
+    return sweep != null && sweep.dueAt - loop.nanos() <= 0;
   }
 
   /**
@@ -145,8 +157,14 @@ final class Exceptions {
         due.add(gettingOn.remove());
       }
     } else {
+      if (isDue(mostFailed) && failing.remove(mostFailed)) {
+        due.add(requireNonNull(mostFailed));
+      }
       while (due.size() < failingBatch() && anyFailingDue()) {
         due.add(failing.remove());
+      }
+      if (due.contains(mostFailed)) {
+        mostFailed = null;
       }
     }
     return due;
@@ -199,7 +217,14 @@ final class Exceptions {
     List<Sweep> overflow = new ArrayList<>();
     for (Sweep sweep : sweeps) {
       Queue<Sweep> line = sweep.error == null ? gettingOn : failing;
-      (hasRoom(sweep) ? line : overflow).add(sweep);
+      if (!hasRoom(sweep)) {
+        overflow.add(sweep);
+        continue;
+      }
+      line.add(sweep);
+      if (sweep.error != null && (mostFailed == null || sweep.failures > mostFailed.failures)) {
+        mostFailed = sweep;
+      }
     }
     if (overflow.isEmpty()) {
       return;

@@ -88,6 +88,20 @@ public final class Catalog {
     return open;
   }
 
+  /**
+   * Whether a first confirmation that it waited for arrived at a time or later, whatever its date.
+   */
+  public boolean awaitedReceiptUntil(Entry entry, long epochMs) {
+    return completion.withoutLateStores(completion.duties(entry.id, entry.subject)).stream()
+        .map(Duty::copies)
+        .anyMatch(
+            copies ->
+                copies
+                    .firstAsked()
+                    .filter(copies::everConfirmed)
+                    .anyMatch(copy -> copies.verification(copy).getReceivedAtMs() >= epochMs));
+  }
+
   /** The erasures among some positions, oldest first. */
   public List<Entry> entries(Positions positions) {
     List<Entry> entries = new ArrayList<>();

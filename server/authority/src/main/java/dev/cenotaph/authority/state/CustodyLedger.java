@@ -252,8 +252,13 @@ final class CustodyLedger {
     PositionSet claimed = seen.getPurged().getPositions();
     Positions before = node.kept().purged();
     Positions fresh = Positions.from(claimed).intersect(node.confirmed()).minus(before);
-    fresh.forEachRange(
-        (first, last) -> records.putPurge(member.number(), first, last, seen.getAtMs()));
+    // Only a backup of a later date counts as purged of a find. Those that are known by now are
+    // not, though the node's clock may have been set back since.
+    long atMs =
+        next.getBackups().getBackupsList().stream()
+            .mapToLong(backup -> ErasureHistories.cleansedAtMs(backup) + 1)
+            .reduce(seen.getAtMs(), Math::max);
+    fresh.forEachRange((first, last) -> records.putPurge(member.number(), first, last, atMs));
     Positions purged = before.plus(fresh);
     next.setPurged(purged.toMessage())
         .setLastPurgeAtMs(seen.getAtMs())

@@ -153,18 +153,21 @@ final class ErasureHistories {
     return out.build();
   }
 
+  static long cleansedAtMs(BackupRecord backup) {
+    return Math.max(backup.getTakenAtMs(), backup.getScrubbedAtMs());
+  }
+
   private static void addBackup(Aftermath.Builder out, BackupRecord backup, long position) {
     boolean predates = !Positions.from(backup.getSwept()).contains(position);
     // A backup's own record knows nothing of rows that came back, or were kept, after the first
     // purge.
-    long cleansedAtMs = Math.max(backup.getTakenAtMs(), backup.getScrubbedAtMs());
     Leftovers left = out.getAccount().getLeftovers();
     boolean outlived =
         out.getLapsesCount() > 0
             || left.getWithdrawalsCount() > 0
             || left.getRetentionEndedAtMs() != 0;
     boolean mayHoldFind =
-        outlived && (out.getPurgedAtMs() == 0 || cleansedAtMs < out.getPurgedAtMs());
+        outlived && (out.getPurgedAtMs() == 0 || cleansedAtMs(backup) < out.getPurgedAtMs());
     boolean purged =
         !mayHoldFind
             && left.getRetainedCount() == 0

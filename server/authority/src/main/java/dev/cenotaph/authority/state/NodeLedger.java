@@ -147,6 +147,7 @@ final class NodeLedger {
               .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
               .setIncarnation(node.incarnation())
               .setCountedFrom(countedFrom)
+              .setReceivedAtMs(atMs)
               .setRevision(revision);
       fresh.forEachRange(
           (first, last) ->

@@ -100,7 +100,7 @@ final class ProgressTable {
         among.lowest(1).last(),
         (last, value) -> {
           Verification range = Io.call(() -> Verification.parseFrom(value));
-          if (range.getAtMs() >= epochMs) {
+          if (Math.max(range.getAtMs(), range.getReceivedAtMs()) >= epochMs) {
             found.updateAndGet(Positions.range(range.getFirst(), last)::plus);
           }
           return last < among.last();

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterators;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.webhooks.Sender.Result;
@@ -15,10 +13,12 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.config.Webhook;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -40,6 +40,9 @@ final class DeliveryWorker implements Runnable {
 
   private static final int MAX_PROBE_DOUBLINGS = 3;
 
+  /** A round begins no retry after this long, so that slow ones keep no new message waiting. */
+  private static final long RETRYING_MS = 1000;
+
   private final Webhook endpoint;
   private final Controls controls;
   private final Sender sender;
@@ -48,6 +51,12 @@ final class DeliveryWorker implements Runnable {
   private final Retries retries = new Retries();
   private final Reversals reversals = new Reversals();
   private final Stopwatch uptime = Stopwatch.createStarted();
+
+  /**
+   * One round's retries that have yet to be sent. The next rounds send these, and choose no others.
+   */
+  private final Queue<Message> unsent = new ArrayDeque<>();
+
   private long startedAtMs;
   private String lastError = "";
   private long failuresInARow;
@@ -72,6 +81,7 @@ final class DeliveryWorker implements Runnable {
       while (true) {
         if (!controls.leads()) {
           retries.clear();
+          unsent.clear();
         }
         if (!controls.leads() || uptimeMs() < restsUntilMs || !round()) {
           Thread.sleep(IDLE.toMillis());
@@ -133,10 +143,32 @@ final class DeliveryWorker implements Runnable {
         down() && !messages.isEmpty()
             ? Stream.of(retries.probe(messages, failuresInARow))
             : Stream.empty();
-    Iterator<Message> due =
-        Stream.concat(probe, retries.inOrder(messages).stream()).distinct().iterator();
-    while (due.hasNext() && uptimeMs() >= restsUntilMs && controls.leads()) {
-      List<Message> window = ImmutableList.copyOf(Iterators.limit(due, down() ? 1 : IN_FLIGHT));
+    Queue<Message> first = new ArrayDeque<>();
+    boolean choosesRetries = unsent.isEmpty();
+    probe.forEach(first::add);
+    for (Message message : retries.inOrder(messages)) {
+      if (message.equals(first.peek())) {
+        continue;
+      }
+      if (!retries.hasFailed(message.key())) {
+        first.add(message);
+      } else if (choosesRetries) {
+        unsent.add(message);
+      }
+    }
+    long retriesUntilMs = Long.MAX_VALUE;
+    while (uptimeMs() >= restsUntilMs && controls.leads()) {
+      if (first.isEmpty()) {
+        retriesUntilMs = Math.min(retriesUntilMs, uptimeMs() + RETRYING_MS);
+        if (unsent.isEmpty() || uptimeMs() >= retriesUntilMs) {
+          return any;
+        }
+      }
+      List<Message> window =
+          Stream.generate((first.isEmpty() ? unsent : first)::poll)
+              .limit(down() ? 1 : IN_FLIGHT)
+              .filter(Objects::nonNull)
+              .toList();
       List<CompletableFuture<Result>> results = window.stream().map(sender::send).toList();
       for (int i = 0; i < window.size(); i++) {
         Message.Key key = window.get(i).key();
@@ -154,6 +186,7 @@ final class DeliveryWorker implements Runnable {
         rest(FIRST_BACKOFF_MS << Math.min(probes, MAX_PROBE_DOUBLINGS));
       }
     }
+    unsent.clear();
     return any;
   }
 

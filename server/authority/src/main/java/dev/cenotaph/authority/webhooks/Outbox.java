@@ -139,15 +139,17 @@ final class Outbox {
     long[] complete =
         catalog.entries(open).stream().filter(catalog::isComplete).mapToLong(Entry::id).toArray();
     Positions ready = share.choose(told.minus(unsettled).plus(Positions.of(complete)));
-    offer(
-        Feed.COMPLETED,
-        ready,
-        catalog.entries(ready).stream().map(this::completed).filter(this::isNews));
+    offer(Feed.COMPLETED, ready, catalog.entries(ready).stream().flatMap(this::completedIfNews));
     return open.equals(waiting) ? 0 : open.last();
   }
 
-  private boolean isNews(Message completion) {
-    return isNews(completion.key().number(), passed.getFirstFences(), completion.atMs());
+  /** A message has the stores' times, and their clocks may be behind. */
+  private Stream<Message> completedIfNews(Entry entry) {
+    Message message = completed(entry);
+    return isNews(entry.id(), passed.getFirstFences(), message.atMs())
+            || catalog.awaitedReceiptUntil(entry, endpoint.sinceMs())
+        ? Stream.of(message)
+        : Stream.empty();
   }
 
   private boolean isNews(Event event) {

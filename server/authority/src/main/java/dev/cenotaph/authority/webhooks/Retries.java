@@ -163,7 +163,7 @@ final class Retries {
         .min();
   }
 
-  private boolean hasFailed(Message.Key key) {
+  boolean hasFailed(Message.Key key) {
     return timed.containsKey(key) || overflow(key.feed()).contains(key.number());
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.webhooks.Webhooks;
@@ -65,6 +66,39 @@ class WebhookDeliveryTest extends ApiTest {
     api.post("/v1/erasures", "{'subject': 'ann'}");
 
     awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
+  void norDoRetriesThatAreSlowToFail() throws Exception {
+    accepts =
+        message -> {
+          if (rejected.contains(message)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+          }
+          return !message.contains("stubborn");
+        };
+    deliverSince(0);
+    List<String> subjects = IntStream.range(0, 250).mapToObj(i -> "'stubborn" + i + "'").toList();
+    api.post("/v1/erasures/batch", "{'subjects': " + subjects + "}");
+    await().atMost(Duration.ofSeconds(50)).until(() -> rejected.size() >= 250 + 50);
+
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    int before = rejected.size();
+
+    awaitAccepted("erasure.acknowledged ann");
+    assertThat(rejected.size() - before).isLessThan(80);
+  }
+
+  @Test
+  void aStoreWhoseClockIsBehindHidesNoCompletion() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    deliverSince(System.currentTimeMillis() + 1);
+    api.post("/v1/erasures", "{'subject': 'bob'}");
+    awaitAccepted("erasure.acknowledged bob");
+
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 2, 1_000));
+
+    awaitAccepted("erasure.completed ann");
   }
 
   @Test

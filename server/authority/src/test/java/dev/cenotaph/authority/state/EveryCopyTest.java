@@ -91,6 +91,30 @@ class EveryCopyTest extends CopiesFixture {
   }
 
   @Test
+  void aBackupFromBeforeAFindsPurgeIsListedThoughItsClockWasAhead() {
+    register(1, 1);
+    long id = erase();
+    confirm(0);
+    purge(0);
+    find(0, id);
+    confirm(0);
+    Observation.Builder seen = Observation.newBuilder();
+    seen.getBackupsBuilder()
+        .addBackupsBuilder()
+        .setId("ahead")
+        .setTakenAtMs(now + 120_000)
+        .setSwept(all().toMessage())
+        .setPurged(all().toMessage());
+    observe(0, seen);
+
+    purge(0);
+
+    assertThat(aftermath(id).getBackupsList())
+        .extracting(HeldBackup::getId)
+        .containsExactly("ahead");
+  }
+
+  @Test
   void aRecheckStandsUntilEveryCopyHasAnsweredAndGivesTheWorstAnswer() {
     register(1, 3);
     long id = erase();

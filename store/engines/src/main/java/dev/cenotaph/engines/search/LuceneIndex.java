@@ -33,6 +33,9 @@ final class LuceneIndex implements Closeable {
   private static final String FORMAT_KEY = "cenotaph.format";
   private static final String FORMAT = "2";
 
+  /** Lucene makes an empty index wherever it finds no commit. */
+  final boolean isNew;
+
   private final Path folder;
   private final Directory directory;
   private final SnapshotDeletionPolicy commits =
@@ -46,7 +49,8 @@ final class LuceneIndex implements Closeable {
     this.folder = folder;
     DurableFiles.createFolder(folder);
     directory = IndexFiles.open(folder);
-    if (DirectoryReader.indexExists(directory)) {
+    isNew = !DirectoryReader.indexExists(directory);
+    if (!isNew) {
       String format = SegmentInfos.readLatestCommit(directory).getUserData().get(FORMAT_KEY);
       if (!FORMAT.equals(format)) {
         directory.close();

@@ -69,6 +69,11 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
+  public boolean openedUnflushed() {
+    return index.isNew();
+  }
+
+  @Override
   public void check() throws IOException {
     rows.check();
     index.check();

@@ -185,6 +185,10 @@ final class TextIndex implements Closeable {
     index.commit();
   }
 
+  boolean isNew() {
+    return index.isNew;
+  }
+
   void check() throws IOException {
     index.check();
   }
