@@ -3,6 +3,7 @@ package dev.cenotaph.redis;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.RefusalEvent;
@@ -12,13 +13,16 @@ import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
@@ -33,6 +37,7 @@ public final class RedisCache {
 
   private static final Duration AUDIT_PATIENCE = Duration.ofSeconds(3);
   private static final long AUDIT_POLL_MS = 5;
+  private static final long RENEWAL_POLL_MS = 25;
   private static final String CLOSED = "The cache cannot verify its fences, so it is closed";
   private static final Outcome UNRECORDED =
       new Outcome.Unreachable("Nothing was written, and the agent has not recorded the refusal");
@@ -46,12 +51,27 @@ public final class RedisCache {
   private final KeyPattern pattern;
   private final ToLongFunction<String> leastPosition;
 
-  /** Relies on the store's lease. The caller keeps and closes {@code redis}. */
+  /** Null if each call passes a barrier. */
+  private final @Nullable LeaseClock clock;
+
+  /**
+   * Relies on the store's lease, which it also times itself, so keep one for the app's life. The
+   * caller keeps and closes {@code redis}.
+   */
   public RedisCache(UnifiedJedis redis, KeyPattern pattern) {
-    this(redis, pattern, subject -> 0);
+    this(redis, pattern, new LeaseClock(Ticker.systemTicker(), System.currentTimeMillis()));
   }
 
-  private RedisCache(UnifiedJedis redis, KeyPattern pattern, ToLongFunction<String> leastPosition) {
+  RedisCache(UnifiedJedis redis, KeyPattern pattern, LeaseClock clock) {
+    this(redis, pattern, subject -> 0, clock);
+  }
+
+  private RedisCache(
+      UnifiedJedis redis,
+      KeyPattern pattern,
+      ToLongFunction<String> leastPosition,
+      @Nullable LeaseClock clock) {
+    this.clock = clock;
     this.redis = redis;
     this.pattern = pattern;
     this.leastPosition = leastPosition;
@@ -59,7 +79,7 @@ public final class RedisCache {
 
   /** The same cache, with a quorum barrier before each call, so that it relies on no clock. */
   public RedisCache withBarrier(StoreClient store) {
-    return new RedisCache(redis, pattern, subject -> store.catchUp(subject).join());
+    return new RedisCache(redis, pattern, subject -> store.catchUp(subject).join(), null);
   }
 
   /**
@@ -68,11 +88,9 @@ public final class RedisCache {
    * @throws IOException if the cache is closed or out of reach. Read the source of truth instead.
    */
   public Optional<Entry> get(String subject, String key) throws IOException {
-    List<String> name = List.of(pattern.name(Ids.subject(subject), Ids.key(key)));
+    String name = pattern.name(Ids.subject(subject), Ids.key(key));
     try {
-      String position = Long.toString(leastPosition.applyAsLong(subject));
-      List<String> answer =
-          Script.READ.run(redis, name, List.of("get", pattern.toString(), position, subject));
+      List<String> answer = call(Script.READ, "get", subject, name);
       return switch (answer.get(0)) {
         case "HIT" ->
             Optional.of(
@@ -83,6 +101,9 @@ public final class RedisCache {
       };
     } catch (JedisException | CompletionException e) {
       throw new IOException(e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(CLOSED);
     }
   }
 
@@ -121,19 +142,37 @@ public final class RedisCache {
     };
   }
 
-  private List<String> send(Write write, Duration timeToLive) {
-    return Script.WRITE.run(
-        redis,
-        List.of(pattern.name(write.subject(), write.key())),
-        List.of(
-            write.delete() ? "delete" : "put",
-            pattern.toString(),
-            Long.toString(leastPosition.applyAsLong(write.subject())),
-            write.subject(),
-            Long.toString(write.generation()),
-            Long.toString(ThreadLocalRandom.current().nextLong()),
-            Long.toString(timeToLive.toMillis()),
-            write.value().toString(ISO_8859_1)));
+  private List<String> send(Write write, Duration timeToLive) throws InterruptedException {
+    return call(
+        Script.WRITE,
+        write.delete() ? "delete" : "put",
+        write.subject(),
+        pattern.name(write.subject(), write.key()),
+        Long.toString(write.generation()),
+        Long.toString(ThreadLocalRandom.current().nextLong()),
+        Long.toString(timeToLive.toMillis()),
+        write.value().toString(ISO_8859_1));
+  }
+
+  /** A call that is told to await a renewal has done nothing, and is sent again. */
+  private List<String> call(Script script, String verb, String subject, String name, String... more)
+      throws InterruptedException {
+    String position = Long.toString(leastPosition.applyAsLong(subject));
+    while (true) {
+      long sentMs = clock == null ? 0 : clock.ownMs();
+      List<String> args = new ArrayList<>(List.of(verb, pattern.toString(), position, subject));
+      args.add(Long.toString(clock == null ? 0 : clock.serverMs(sentMs)));
+      args.add(Boolean.toString(clock != null && clock.patient()));
+      args.addAll(List.of(more));
+      List<String> answer = script.run(redis, List.of(name), args);
+      if (clock != null) {
+        clock.learn(sentMs, answer.get(answer.size() - 1));
+      }
+      if (!answer.get(0).equals("AWAIT_RENEWAL")) {
+        return answer;
+      }
+      Thread.sleep(RENEWAL_POLL_MS);
+    }
   }
 
   private Outcome refusal(Write write, List<String> answer) throws InterruptedException {

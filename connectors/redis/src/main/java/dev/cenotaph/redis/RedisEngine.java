@@ -95,9 +95,17 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   /** The lease has a start too, so that a clock that is set back before it ends it. */
   @Override
   public void grant(Supplier<Duration> left) throws IOException {
-    String nowMs = server.step("now").get(0);
+    List<String> began = server.step("begin_lease");
+    String nowMs = began.get(0);
     long tillMs = Long.parseLong(nowMs) + left.get().toMillis();
-    server.step("save", "lease_from", nowMs, "lease_till", Long.toString(tillMs));
+    server.step(
+        "save",
+        "lease_from",
+        nowMs,
+        "lease_till",
+        Long.toString(tillMs),
+        "lease_began",
+        began.get(1) + " " + nowMs);
   }
 
   @Override

@@ -77,6 +77,12 @@ function steps.now()
   return {digits(now_ms())}
 end
 
+-- The serial tells an app which of its calls came before this reading of the clock.
+function steps.begin_lease()
+  changed()
+  return {digits(now_ms()), redis.call('HGET', FENCES, 'serial')}
+end
+
 function steps.read()
   return redis.call('HMGET', FENCES, unpack(args))
 end

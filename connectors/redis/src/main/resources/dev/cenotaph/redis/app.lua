@@ -1,33 +1,46 @@
 -- An app's read or write, judged and carried out in one step.
 local MAX_QUEUED_REFUSALS = 100000
 local AGENT_PATIENCE_MS = 3000
+local CLOCK_GRAIN_MS = 100
 local KEY = KEYS[OWN_KEYS + 1]
-local verb, pattern, least_position, subject = unpack(ARGV, 1, 4)
+local verb, pattern, least_position, subject, reckoned, patient = unpack(ARGV, 1, 6)
 
-local version, stored_pattern, node, leased_run, from, till, position, serial =
-  unpack(redis.call('HMGET', FENCES,
-    'version', 'pattern', 'node', 'run', 'lease_from', 'lease_till', 'position', 'serial'))
+local version, stored_pattern, node, leased_run, from, till, position, serial, began =
+  unpack(redis.call('HMGET', FENCES, 'version', 'pattern', 'node', 'run', 'lease_from',
+    'lease_till', 'position', 'serial', 'lease_began'))
 check_setup(version, stored_pattern, pattern)
 local run, now = run_id(), now_ms()
 if till and (now < tonumber(from) or tonumber(till) <= now) then
   -- The lease is over for good, even if the clock comes back into it.
   redis.pcall('HDEL', FENCES, 'lease_till')
   till = false
+elseif till and now - from >= CLOCK_GRAIN_MS then
+  -- So that a clock which is set back within the lease ends it too.
+  redis.pcall('HSET', FENCES, 'lease_from', digits(now))
 end
 local open = till and leased_run == run and sealed(FENCES_SEAL, serial)
   and tonumber(position) >= tonumber(least_position)
+-- Every answer ends with this, for the app's LeaseClock. The lease must last by that clock too.
+local reading = open
+  and table.concat({digits(now), till, serial, began or serial .. ' ' .. from}, ' ') or ''
+if open and tonumber(reckoned) >= tonumber(till) then
+  if patient == 'true' then
+    return {'AWAIT_RENEWAL', reading}
+  end
+  open = false
+end
 local expected = fence(subject) or '1'
 
 if verb == 'get' then
   if not open then
-    return {'CLOSED'}
+    return {'CLOSED', reading}
   elseif stamp(KEY) ~= expected or tonumber(expected) % 2 == 0 then
-    return {'MISS'}
+    return {'MISS', reading}
   end
-  return {'HIT', expected, redis.call('HGET', KEY, VALUE)}
+  return {'HIT', expected, redis.call('HGET', KEY, VALUE), reading}
 end
 
-local observed, fresh_boot_id, ttl_ms, value = unpack(ARGV, 5, 8)
+local observed, fresh_boot_id, ttl_ms, value = unpack(ARGV, 7, 10)
 local reason = not open and 'UNVERIFIED'
   or tonumber(expected) % 2 == 0 and 'ERASED'
   or observed == '0' and 'MISSING_GENERATION'
@@ -47,13 +60,13 @@ if not reason then
       redis.call('PEXPIRE', KEY, ttl_ms)
     end
   end
-  return {'ACCEPTED'}
+  return {'ACCEPTED', reading}
 end
 
 local boot_id, queue_run, shipped, last =
   unpack(redis.call('HMGET', REFUSALS, 'boot', 'run', 'shipped', 'last'))
 if (last or 0) - (shipped or 0) >= MAX_QUEUED_REFUSALS then
-  return {'FULL'}
+  return {'FULL', reading}
 elseif queue_run ~= run or not sealed(REFUSALS_SEAL, last) then
   -- The sequence may have been rewound.
   boot_id = fresh_boot_id
@@ -65,4 +78,4 @@ redis.call('HSET', REFUSALS, 'boot', boot_id, 'run', run, 'last', sequence, sequ
 -- While the agent is down, its queue stands still, and the app need not wait for it.
 local oldest = redis.call('HGET', REFUSALS, digits((shipped or 0) + 1))
 local stalled = oldest and now - string.match(oldest, '(%d+) %S+$') > AGENT_PATIENCE_MS
-return {reason, expected, boot_id, sequence, node or '', stalled and 'STALLED' or ''}
+return {reason, expected, boot_id, sequence, node or '', stalled and 'STALLED' or '', reading}

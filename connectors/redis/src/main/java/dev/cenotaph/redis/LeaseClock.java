@@ -1,0 +1,76 @@
+package dev.cenotaph.redis;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Times the server's lease by the app's own clock, since a script can read only a time of day,
+ * which can stand still or be set back. Thread-safe.
+ *
+ * <p>It reckons what the server's clock would show had it run on, starting from the app's time of
+ * day. Any answer moves the reckoning forward. Only a lease that is known to have begun after an
+ * earlier call moves it back, so a server whose clock is merely behind costs one wait.
+ */
+final class LeaseClock {
+  /** Long enough for two renewals. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final Ticker ticker;
+  private long offsetMs;
+
+  /** The fences' serial that a call found, and when that call was sent. */
+  private long seenSerial = Long.MAX_VALUE;
+
+  private long seenAtMs;
+  private boolean doubting;
+  private long doubtedSinceMs;
+
+  LeaseClock(Ticker ticker, long timeOfDayMs) {
+    this.ticker = ticker;
+    offsetMs = timeOfDayMs - ownMs();
+  }
+
+  long ownMs() {
+    return NANOSECONDS.toMillis(ticker.read());
+  }
+
+  synchronized long serverMs(long ownMs) {
+    return ownMs + offsetMs;
+  }
+
+  /** Whether a call should still wait for a renewal of a lease that this clock finds ended. */
+  synchronized boolean patient() {
+    return !doubting || ownMs() - doubtedSinceMs < PATIENCE.toMillis();
+  }
+
+  /**
+   * @param reading as {@code app.lua} gives it, or empty if the server itself is closed
+   */
+  synchronized void learn(long sentMs, String reading) {
+    if (reading.isEmpty()) {
+      return;
+    }
+    List<Long> numbers = Splitter.on(' ').splitToStream(reading).map(Long::valueOf).toList();
+    long nowMs = numbers.get(0);
+    long tillMs = numbers.get(1);
+    long serial = numbers.get(2);
+    long leaseSerial = numbers.get(3);
+    long leaseBeganMs = numbers.get(4);
+    boolean renewed = leaseSerial > seenSerial;
+    if (renewed) {
+      offsetMs = Math.min(offsetMs, leaseBeganMs - seenAtMs);
+    }
+    if (renewed || serial <= seenSerial) {
+      seenSerial = serial;
+      seenAtMs = sentMs;
+    }
+    long ownMs = ownMs();
+    offsetMs = Math.max(offsetMs, nowMs - ownMs);
+    doubtedSinceMs = doubting ? doubtedSinceMs : ownMs;
+    doubting = serverMs(sentMs) >= tillMs;
+  }
+}
