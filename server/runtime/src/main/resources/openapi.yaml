@@ -890,6 +890,11 @@ paths:
       tags: [authority]
       summary: "The keys that check signatures, newest first"
       security: [{token: [operator]}, {token: [auditor]}]
+      parameters:
+        - name: digest
+          in: query
+          description: Lists only this document, if a replaced key issued it
+          schema: {type: string}
       responses:
         "200": {description: Done, content: {application/x-pem-file: {}}}
         default: {$ref: "#/components/responses/Problem"}

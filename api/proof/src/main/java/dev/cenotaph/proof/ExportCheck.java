@@ -3,6 +3,10 @@ package dev.cenotaph.proof;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -11,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks an audit export in one pass. Its first line is a signed header that names the checkpoints
  * at both ends, and each stretch of entries is followed by the signed checkpoint that covers it.
+ * The header vouches for those checkpoints, whichever keys signed them.
  */
 public final class ExportCheck {
   /** A place in the chain. */
@@ -30,6 +35,7 @@ public final class ExportCheck {
   private final Lines lines;
   private final KeyRing keys;
   private final @Nullable Point witness;
+  private final Hasher checkpoints = Hashing.sha256().newHasher();
   private boolean witnessed;
   private long entries;
 
@@ -47,11 +53,20 @@ public final class ExportCheck {
     return opens(start, HEADER);
   }
 
-  /** The place where an export, or a file with one checkpoint, ends. Reads only the first line. */
+  /** What a key file lists for an export, a certificate or a checkpoint. It checks nothing. */
+  public static String digestOf(InputStream in, int maxBytes) throws IOException {
+    byte[] document = isExport(in) ? new Lines(in).next() : in.readNBytes(maxBytes);
+    return KeyRing.digest(Json.parse(document == null ? new byte[0] : document, ObjectNode.class));
+  }
+
+  /**
+   * The place where an export, or a file with one checkpoint, ends. Reads only the first line. Its
+   * key may have been replaced, since a forged place is one that no true chain passes through.
+   */
   public static Point endOf(InputStream earlier, KeyRing keys) throws IOException {
     byte[] first = new Lines(earlier).next();
     return Point.of(
-        keys.verify(
+        keys.signed(
             first == null ? new byte[0] : first,
             DocumentType.CHECKPOINT,
             DocumentType.AUDIT_EXPORT));
@@ -82,6 +97,11 @@ public final class ExportCheck {
       at = pass(Point.of(last));
     }
     require(at.equals(end), "the chain does not end where the header says");
+    String digest = checkpoints.hash().toString();
+    // A header from 0.2.0 or earlier has none.
+    require(
+        header.path("checkpoints_sha256").asText(digest).equals(digest),
+        "a checkpoint was changed and signed again");
     require(lines.next() == null, "something was added after the last checkpoint");
     require(witness == null || witnessed, "the export does not reach the earlier checkpoint");
     return new Result(header, entries, last.path("positions"));
@@ -96,7 +116,8 @@ public final class ExportCheck {
       link.add(line);
       entries++;
     }
-    JsonNode checkpoint = keys.verify(line, DocumentType.CHECKPOINT);
+    JsonNode checkpoint = keys.signed(line, DocumentType.CHECKPOINT);
+    checkpoints.putBytes(line);
     Point claimed = Point.of(checkpoint);
     require(
         claimed.checkpoint == previous.checkpoint + 1,

@@ -6,7 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.protocol.Json;
 import java.security.GeneralSecurityException;
@@ -14,7 +15,6 @@ import java.security.KeyFactory;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -23,46 +23,47 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The public keys that someone trusts, which check signed documents. */
+/**
+ * The public keys that someone trusts, which check signed documents. One key signs now: the first
+ * that is not marked as replaced. Any other may have been stolen, and a thief can choose any date,
+ * so it vouches only for the documents that are listed with it.
+ */
 public final class KeyRing {
   private static final String BEGIN = "-----BEGIN PUBLIC KEY-----";
   private static final String END = "-----END PUBLIC KEY-----";
   private static final String REPLACED = "Replaced at ";
-  private static final String SIGNED_ONLY = "Signed only:";
+  private static final String ISSUED = "Issued:";
   private static final int DIGEST_DIGITS = 32;
   private static final Pattern BLOCK =
       Pattern.compile(
           "(?:%s([0-9a-f\\s]*))?(?:%s(\\S+)\\s+)?%s([^-]*)%s"
-              .formatted(SIGNED_ONLY, REPLACED, BEGIN, END));
-
-  /** For a certificate that was being made during a rotation, or by a node whose clock is ahead. */
-  private static final Duration GRACE = Duration.ofMinutes(5);
+              .formatted(ISSUED, REPLACED, BEGIN, END));
 
   private final Map<String, PublicKey> byId = new LinkedHashMap<>();
   private final Map<String, Instant> replacedAt;
-  private final Map<String, Set<String>> signedOnly = new HashMap<>();
+  private final Multimap<String, String> issued;
+  private final @Nullable String current;
 
-  /** The keys are in the X.509 encoding. */
+  /** The keys are in the X.509 encoding, newest first. */
   public KeyRing(List<byte[]> keys) {
-    this(keys, Map.of());
+    this(keys, Map.of(), LinkedHashMultimap.create());
   }
 
-  /** {@code replacedAt} says, by their ids, when some of the keys ceased to sign. */
-  public KeyRing(List<byte[]> keys, Map<String, Instant> replacedAt) {
-    this(keys, replacedAt, Map.of());
-  }
-
-  /**
-   * {@code signedOnly} has, for some keys, the digest of each certificate and export they signed.
-   */
+  /** By their ids: when keys ceased to sign, and the digests of documents that they had signed. */
   public KeyRing(
-      List<byte[]> keys, Map<String, Instant> replacedAt, Map<String, List<String>> signedOnly) {
+      List<byte[]> keys, Map<String, Instant> replacedAt, Multimap<String, String> issued) {
     this.replacedAt = Map.copyOf(replacedAt);
-    signedOnly.forEach((id, digests) -> this.signedOnly.put(id, ImmutableSet.copyOf(digests)));
+    this.issued = LinkedHashMultimap.create(issued);
+    current =
+        keys.stream()
+            .map(KeyRing::idOf)
+            .filter(id -> !replacedAt.containsKey(id) && !issued.containsKey(id))
+            .findFirst()
+            .orElse(null);
     try {
       KeyFactory factory = KeyFactory.getInstance(Signer.ALGORITHM);
       for (byte[] key : keys) {
@@ -76,12 +77,12 @@ public final class KeyRing {
   public static KeyRing fromPem(String pem) {
     List<byte[]> keys = new ArrayList<>();
     Map<String, Instant> replacedAt = new HashMap<>();
-    Map<String, List<String>> signedOnly = new HashMap<>();
+    Multimap<String, String> issued = LinkedHashMultimap.create();
     for (MatchResult block : BLOCK.matcher(pem).results().toList()) {
       byte[] key = Base64.getMimeDecoder().decode(block.group(3));
       keys.add(key);
       if (block.group(1) != null) {
-        signedOnly.put(
+        issued.putAll(
             idOf(key),
             Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(block.group(1)));
       }
@@ -90,7 +91,7 @@ public final class KeyRing {
       }
     }
     checkArgument(!keys.isEmpty(), "The key file has no \"%s\" block", BEGIN);
-    return new KeyRing(keys, replacedAt, signedOnly);
+    return new KeyRing(keys, replacedAt, issued);
   }
 
   /** SHA-256 of a key's X.509 encoding, in hex. */
@@ -111,10 +112,9 @@ public final class KeyRing {
     StringBuilder pem = new StringBuilder();
     byId.forEach(
         (id, key) -> {
-          Set<String> digests = signedOnly.get(id);
-          if (digests != null) {
-            pem.append(SIGNED_ONLY + "\n");
-            digests.forEach(digest -> pem.append(digest).append('\n'));
+          if (issued.containsKey(id)) {
+            pem.append(ISSUED + "\n");
+            issued.get(id).forEach(digest -> pem.append(digest).append('\n'));
           }
           if (replacedAt.containsKey(id)) {
             pem.append(REPLACED + replacedAt.get(id) + "\n");
@@ -130,8 +130,20 @@ public final class KeyRing {
     return pem.toString();
   }
 
-  /** Gives the document if one of these keys signed it, and as one of these types. */
+  /** Gives the document if the cluster issued it, and as one of these types. */
   public JsonNode verify(byte[] json, DocumentType... documentTypes) {
+    JsonNode document = signed(json, documentTypes);
+    String keyId = document.path("key_id").asText();
+    if (!keyId.equals(current) && !issued.containsEntry(keyId, digest(document))) {
+      throw new NotProvenException(
+          "its key was replaced, and the key file has no record of issuing it, so it may be forged."
+              + " Fetch it again, or fetch the keys with \"cenotaph public-key --for FILE\"");
+    }
+    return document;
+  }
+
+  /** Checks only the signature, for a document that something else vouches for. */
+  JsonNode signed(byte[] json, DocumentType... documentTypes) {
     try {
       ObjectNode document = Json.parse(json, ObjectNode.class);
       String type = document.path("type").asText();
@@ -145,18 +157,6 @@ public final class KeyRing {
           DocumentType.FORMAT,
           document.get("format"));
       checkArgument(isSigned(document.deepCopy()), "it was changed after it was signed");
-      Instant replaced = replacedAt.get(document.path("key_id").asText());
-      Set<String> listed = signedOnly.get(document.path("key_id").asText());
-      if (listed != null && !type.equals(DocumentType.CHECKPOINT.type)) {
-        checkArgument(
-            listed.contains(digest(document)),
-            "its key was replaced, and the cluster has no record of issuing it; fetch it again");
-      } else if (replaced != null && type.equals(DocumentType.CERTIFICATE.type)) {
-        checkArgument(
-            !time(document.path("issued_at").asText()).isAfter(replaced.plus(GRACE)),
-            "it is dated after %s, when its key was replaced; fetch the certificate again",
-            replaced);
-      }
       return document;
     } catch (IllegalArgumentException e) {
       throw new NotProvenException(String.valueOf(e.getMessage()));

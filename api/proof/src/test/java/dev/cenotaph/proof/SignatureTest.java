@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMultimap;
 import dev.cenotaph.protocol.Json;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,16 +39,33 @@ class SignatureTest {
   }
 
   @Test
-  void aReplacedKeyVouchesForNoLaterCertificate() {
-    Map<String, Instant> replaced =
-        Map.of(KeyRing.idOf(signer.publicKey()), Instant.parse("2027-01-02T00:00:00Z"));
+  void aReplacedKeyVouchesOnlyForWhatIsListedWithIt() {
+    String id = KeyRing.idOf(signer.publicKey());
+    byte[] listed = issued("2027-01-01T00:00:00Z");
+    String later =
+        new KeyRing(
+                List.of(Signer.generate().publicKey(), signer.publicKey()),
+                Map.of(id, Instant.parse("2027-01-02T00:00:00Z")),
+                ImmutableMultimap.of(id, KeyRing.digest(Json.parse(listed, JsonNode.class))))
+            .toPem();
+
+    for (String pem : List.of(later, later + keys.toPem(), keys.toPem() + later)) {
+      KeyRing ring = KeyRing.fromPem(pem);
+      assertThat(ring.verify(listed, DocumentType.CERTIFICATE)).isNotEmpty();
+      for (String at : List.of("2026-01-01T00:00:00Z", "2027-01-03T00:00:00Z")) {
+        assertThatThrownBy(() -> ring.verify(issued(at), DocumentType.CERTIFICATE))
+            .hasMessageContaining("its key was replaced");
+      }
+    }
+  }
+
+  @Test
+  void inAKeyFileOfAnEarlierReleaseEachKeyButTheFirstWasReplaced() {
     KeyRing ring =
         KeyRing.fromPem(
-            new KeyRing(List.of(Signer.generate().publicKey(), signer.publicKey()), replaced)
-                .toPem());
+            new KeyRing(List.of(Signer.generate().publicKey(), signer.publicKey())).toPem());
 
-    assertThat(ring.verify(issued("2027-01-01T00:00:00Z"), DocumentType.CERTIFICATE)).isNotEmpty();
-    assertThatThrownBy(() -> ring.verify(issued("2027-01-03T00:00:00Z"), DocumentType.CERTIFICATE))
+    assertThatThrownBy(() -> ring.verify(issued("2026-01-01T00:00:00Z"), DocumentType.CERTIFICATE))
         .hasMessageContaining("its key was replaced");
   }
 

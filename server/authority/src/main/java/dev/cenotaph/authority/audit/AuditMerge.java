@@ -67,13 +67,12 @@ public record AuditMerge(AuditState into, AuditState from) {
 
   private void signedBy(String keyId) {
     SignedRecords records = from.notes().signed();
-    Note.Builder note = Note.newBuilder();
-    note.getSignedBuilder()
-        .setKeyId(keyId)
-        .addAllDigests(records.digests(keyId))
-        .setLatestMs(records.tally(keyId).latestMs())
-        .setRecovered(true);
-    into.apply(AuditCommands.encode(note.build()));
+    List<String> page = records.digests(keyId, "", PAGE);
+    for (; !page.isEmpty(); page = records.digests(keyId, page.get(page.size() - 1), PAGE)) {
+      Note.Builder note = Note.newBuilder();
+      note.getSignedBuilder().setKeyId(keyId).addAllDigests(page).setEvenIfReplaced(true);
+      into.apply(AuditCommands.encode(note.build()));
+    }
   }
 
   /** Only for copies whose fence logs agree, because these go by position. */

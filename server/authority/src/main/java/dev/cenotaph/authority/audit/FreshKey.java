@@ -20,7 +20,6 @@ public record FreshKey(Note note) {
     SigningKey.Builder key =
         SigningKey.newBuilder()
             .setNumber(known + 1L)
-            .setRecorded(true)
             .setPublicKey(ByteString.copyFrom(fresh.publicKey()))
             .setPrivateKey(ByteString.copyFrom(fresh.privateKey()));
     return new FreshKey(
@@ -31,11 +30,6 @@ public record FreshKey(Note note) {
                     .setAction(action.message())
                     .setReplacesAtMs(action.message().getAtMs()))
             .build());
-  }
-
-  /** The note for a running cluster, which has lost no record of what its last key signed. */
-  public Note rotation() {
-    return note.toBuilder().setKey(note.getKey().toBuilder().setRecordsIntact(true)).build();
   }
 
   /** The audit group's command that stores this key in a recovery. */

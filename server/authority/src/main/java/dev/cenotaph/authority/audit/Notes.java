@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * 'M' fence position        when it was acknowledged
  * </pre>
  *
- * <p>{@link SignedRecords} has 'D' and 'N'.
+ * <p>{@link SignedRecords} has 'D'.
  */
 public final class Notes {
   static final char KEYS = 'K';
@@ -112,7 +112,7 @@ public final class Notes {
       case CHECKPOINT -> add(note.getCheckpoint());
       case ACKNOWLEDGEMENTS -> note.getAcknowledgements().getMarksList().forEach(this::add);
       case SIGNED -> {
-        if (note.getSigned().getRecovered() || signs(note.getSigned().getKeyId())) {
+        if (note.getSigned().getEvenIfReplaced() || signs(note.getSigned().getKeyId())) {
           signed.add(note.getSigned());
         }
       }
@@ -142,9 +142,6 @@ public final class Notes {
                   old.getNumber(),
                   old.toBuilder()
                       .clearPrivateKey()
-                      .setRecorded(
-                          old.getRecorded()
-                              && (change.getRecordsIntact() || old.getReplacedAtMs() != 0))
                       .setReplacedAtMs(
                           // One that a recovery took from another trail may have been replaced
                           // there.

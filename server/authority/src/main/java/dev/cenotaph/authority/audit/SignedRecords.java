@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.cenotaph.authority.audit.v1.SignedDocuments;
 import dev.cenotaph.authority.storage.Table;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,16 +12,11 @@ import java.util.List;
  *
  * <pre>
  * 'D' key id, digest  present once the document is signed
- * 'N' key id          how many digests there are, and the latest document's date
  * </pre>
  */
 public final class SignedRecords {
-  /**
-   * A key file lists this many digests at most, in 8 MB. One more is stored, to show the excess.
-   */
+  /** A key file lists this many digests at most, in 8 MB. */
   public static final int MOST_LISTED = 250_000;
-
-  public record Tally(long count, long latestMs) {}
 
   private final Table table;
 
@@ -30,41 +24,33 @@ public final class SignedRecords {
     this.table = table;
   }
 
-  public Tally tally(String keyId) {
-    byte[] stored = table.get(bytes("N" + keyId));
-    return stored == null
-        ? new Tally(0, 0)
-        : new Tally(ByteBuffer.wrap(stored).getLong(), ByteBuffer.wrap(stored).getLong(Long.BYTES));
+  public boolean has(String keyId, String digest) {
+    return table.get(bytes(prefix(keyId) + digest)) != null;
   }
 
-  public List<String> digests(String keyId) {
-    String prefix = "D" + keyId;
+  /** The first digests that sort after a given one, which may be empty. */
+  public List<String> digests(String keyId, String after, int limit) {
+    String prefix = prefix(keyId);
     List<String> digests = new ArrayList<>();
     table.scan(
-        bytes(prefix),
+        bytes(prefix + after + "\0"),
         (key, value) -> {
           String text = new String(key, US_ASCII);
-          return text.startsWith(prefix) && digests.add(text.substring(prefix.length()));
+          return digests.size() < limit
+              && text.startsWith(prefix)
+              && digests.add(text.substring(prefix.length()));
         });
     return digests;
   }
 
   void add(SignedDocuments signed) {
-    Tally before = tally(signed.getKeyId());
-    long count = before.count;
     for (String digest : signed.getDigestsList()) {
-      byte[] key = bytes("D" + signed.getKeyId() + digest);
-      if (count <= MOST_LISTED && table.get(key) == null) {
-        table.put(key, new byte[] {1});
-        count++;
-      }
+      table.put(bytes(prefix(signed.getKeyId()) + digest), new byte[] {1});
     }
-    table.put(
-        bytes("N" + signed.getKeyId()),
-        ByteBuffer.allocate(2 * Long.BYTES)
-            .putLong(count)
-            .putLong(Math.max(before.latestMs, signed.getLatestMs()))
-            .array());
+  }
+
+  private static String prefix(String keyId) {
+    return "D" + keyId;
   }
 
   private static byte[] bytes(String text) {

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.Action;
@@ -35,7 +37,13 @@ final class AuditExport implements Handler {
   private static final int HELD_BYTES = 16 << 20;
 
   private record Header(
-      String cluster, String by, @Nullable String at, Point after, long checkpoint, String hash) {}
+      String cluster,
+      String by,
+      @Nullable String at,
+      Point after,
+      long checkpoint,
+      String hash,
+      String checkpointsSha256) {}
 
   private final String clusterId;
   private final AuditTrail trail;
@@ -88,7 +96,8 @@ final class AuditExport implements Handler {
             Calls.time(action.message().getAtMs()),
             Checkpointer.pointOf(start),
             end.checkpoint(),
-            end.hash());
+            end.hash(),
+            digestOfCheckpoints(start.getNumber(), end.checkpoint()));
     byte[] signed = keys.issue(DocumentType.AUDIT_EXPORT, header).toString().getBytes(UTF_8);
     context.contentType("application/x-ndjson");
     OutputStream out = Download.to(context);
@@ -99,6 +108,18 @@ final class AuditExport implements Handler {
       }
       pieces.finish();
     }
+  }
+
+  private String digestOfCheckpoints(long after, long through) {
+    Hasher digest = Hashing.sha256().newHasher();
+    for (long at = after; at < through; at += PIECE_ENTRIES) {
+      long from = at;
+      int count = (int) Math.min(PIECE_ENTRIES, through - at);
+      for (Checkpoint checkpoint : trail.notes(notes -> notes.checkpoints(from, count))) {
+        digest.putBytes(checkpoint.getSigned().toByteArray());
+      }
+    }
+    return digest.hash().toString();
   }
 
   private Checkpoint addStretchAfter(Checkpoint previous, ParallelRenderer pieces)

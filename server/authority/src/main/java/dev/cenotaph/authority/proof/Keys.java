@@ -1,12 +1,15 @@
 package dev.cenotaph.authority.proof;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.Notes;
 import dev.cenotaph.authority.audit.SignedRecords;
+import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.service.Controls;
@@ -14,10 +17,12 @@ import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Signer;
+import dev.cenotaph.protocol.Json;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's signing keys, which the audit group replicates. Every call blocks. */
 record Keys(AuditLog audit) {
@@ -29,52 +34,67 @@ record Keys(AuditLog audit) {
   }
 
   /**
-   * Signs a certificate or an export's header, which is dated no later than now, and puts it on
-   * record. One that a rotation overtakes is signed again.
+   * Signs a certificate or an export's header, and puts it on record. One that a rotation overtakes
+   * is signed again.
    */
   JsonNode issue(DocumentType type, Object body) {
     while (true) {
       JsonNode document = signer().sign(type, body);
-      String keyId = document.get("key_id").asText();
-      Note.Builder note = Note.newBuilder();
-      note.getSignedBuilder()
-          .setKeyId(keyId)
-          .addDigests(KeyRing.digest(document))
-          .setLatestMs(System.currentTimeMillis());
-      Calls.await(audit.submit(note.build()));
-      if (Calls.await(audit.latest(state -> state.notes().signs(keyId)))) {
+      putOnRecord(document, false);
+      if (Calls.await(audit.latest(state -> state.notes().signs(keyOf(document))))) {
         return document;
       }
     }
   }
 
-  /** Every public key that the cluster has had, newest first. */
-  KeyRing ring() {
-    List<SigningKey> keys = Lists.reverse(all());
-    return audit.local().look(state -> ring(keys, state.notes().signed()));
+  /** Puts a checkpoint on record, so that it can be handed out by itself. */
+  String handOut(Checkpoint checkpoint) {
+    putOnRecord(Json.parse(checkpoint.getSigned().toByteArray(), JsonNode.class), true);
+    return checkpoint.getSigned().toStringUtf8();
   }
 
-  private static KeyRing ring(List<SigningKey> keys, SignedRecords records) {
+  private void putOnRecord(JsonNode document, boolean evenIfReplaced) {
+    Note.Builder note = Note.newBuilder();
+    note.getSignedBuilder()
+        .setKeyId(keyOf(document))
+        .addDigests(KeyRing.digest(document))
+        .setEvenIfReplaced(evenIfReplaced);
+    Calls.await(audit.submit(note.build()));
+  }
+
+  private static String keyOf(JsonNode document) {
+    return document.get("key_id").asText();
+  }
+
+  /**
+   * Every public key that the cluster has had, newest first.
+   *
+   * @param only the one digest to list if it is on record, or null for as many as fit
+   */
+  KeyRing ring(@Nullable String only) {
+    List<SigningKey> keys = Lists.reverse(all());
+    return audit.local().look(state -> ring(keys, state.notes().signed(), only));
+  }
+
+  private static KeyRing ring(List<SigningKey> keys, SignedRecords records, @Nullable String only) {
     Map<String, Instant> replacedAt = new HashMap<>();
-    Map<String, List<String>> signedOnly = new HashMap<>();
+    Multimap<String, String> issued = ArrayListMultimap.create();
     long replacedMs = 0;
-    long room = SignedRecords.MOST_LISTED;
-    for (SigningKey key : keys) {
+    for (SigningKey key : keys.subList(1, keys.size())) {
+      String id = Notes.idOf(key);
       // A key with no time was replaced before its successor was.
       replacedMs = key.getReplacedAtMs() == 0 ? replacedMs : key.getReplacedAtMs();
       if (replacedMs != 0) {
-        String id = Notes.idOf(key);
-        SignedRecords.Tally signed = records.tally(id);
-        // The clock that dated a document may be ahead of the one that dated the replacement.
-        replacedAt.put(id, Instant.ofEpochMilli(Math.max(replacedMs, signed.latestMs())));
-        if (key.getRecorded() && signed.count() <= room) {
-          signedOnly.put(id, records.digests(id));
-          room -= signed.count();
-        }
+        replacedAt.put(id, Instant.ofEpochMilli(replacedMs));
+      }
+      if (only == null) {
+        issued.putAll(id, records.digests(id, "", SignedRecords.MOST_LISTED - issued.size()));
+      } else if (records.has(id, only)) {
+        issued.put(id, only);
       }
     }
     return new KeyRing(
-        Lists.transform(keys, key -> key.getPublicKey().toByteArray()), replacedAt, signedOnly);
+        Lists.transform(keys, key -> key.getPublicKey().toByteArray()), replacedAt, issued);
   }
 
   /** Gives the new key's id. Calls that overlap may share one rotation. */
@@ -99,6 +119,6 @@ record Keys(AuditLog audit) {
   }
 
   private void propose(int known, String by) {
-    Calls.await(audit.submit(FreshKey.after(known, by).rotation()));
+    Calls.await(audit.submit(FreshKey.after(known, by).note()));
   }
 }

@@ -77,11 +77,13 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   private void checkpoint(Context context) {
     context
         .contentType(ContentType.APPLICATION_JSON)
-        .result(checkpointer.seal().getSigned().toStringUtf8() + "\n");
+        .result(keys.handOut(checkpointer.seal()) + "\n");
   }
 
   private void publicKey(Context context) {
-    context.contentType("application/x-pem-file").result(keys.ring().toPem());
+    context
+        .contentType("application/x-pem-file")
+        .result(keys.ring(context.queryParam("digest")).toPem());
   }
 
   private void rotate(Context context) {

@@ -3,7 +3,6 @@ package dev.cenotaph.authority.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,11 +10,13 @@ import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.SignedRecords;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.proof.DocumentType;
+import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Signer;
 import dev.cenotaph.protocol.Json;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,42 +51,34 @@ class ReplacedKeysTest extends ApiTest {
 
   @Test
   void aTrueCertificateOutlivesARotationByASlowClock() throws Exception {
-    api.audit.submit(slow(FreshKey.after(1, "olga").rotation())).join();
+    api.audit.submit(slow(FreshKey.after(1, "olga").note())).join();
 
     assertThat(verify(certificate)).isEqualTo(certificate);
   }
 
   @Test
-  void andARecoveryByOne() throws Exception {
-    api.audit.submit(slow(FreshKey.after(1, "recovery").note())).join();
-
-    assertThat(verify(certificate)).isEqualTo(certificate);
-  }
-
-  @Test
-  void aKeyThatARecoveryReplacedVouchesForNoBackdatedCertificate() {
+  void aKeyThatARecoveryReplacedVouchesForNoBackdatedCertificate() throws Exception {
     api.audit.submit(FreshKey.after(1, "recovery").note()).join();
 
-    Throwable objection = catchThrowable(() -> verify(forged(certificate)));
-
-    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
+    assertThat(verify(certificate)).isEqualTo(certificate);
+    assertThatThrownBy(() -> verify(forged(certificate))).hasMessageContaining("no record");
   }
 
   @Test
-  void norDoesOneFromAReleaseThatKeptNoRecordOfWhatItSigned() throws Exception {
-    Note.Builder old = FreshKey.after(1, "olga").rotation().toBuilder();
-    SigningKey key = old.getKeyBuilder().getKeyBuilder().setRecorded(false).build();
-    api.audit.submit(old.build()).join();
+  void norDoesOneFromAReleaseThatKeptNoRecordOfWhatItSigned() {
+    Note old = FreshKey.after(1, "olga").note();
+    SigningKey key = old.getKey().getKey();
+    api.audit.submit(old).join();
     stolen = new Signer(key.getPublicKey().toByteArray(), key.getPrivateKey().toByteArray());
-    api.audit.submit(FreshKey.after(2, "olga").rotation()).join();
+    Note.Builder untimed = FreshKey.after(2, "olga").note().toBuilder();
+    untimed.getKeyBuilder().clearReplacesAtMs();
+    api.audit.submit(untimed.build()).join();
 
-    Throwable objection = catchThrowable(() -> verify(forged(certificate)));
-
-    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
+    assertThatThrownBy(() -> verify(forged(certificate))).hasMessageContaining("no record");
   }
 
   @Test
-  void norDoesOneThatSignedMoreThanAKeyFileLists() {
+  void norDoesOneThatSignedMoreThanAKeyFileLists() throws Exception {
     int batch = 10_000;
     for (int from = 0; from < SignedRecords.MOST_LISTED; from += batch) {
       Note.Builder note = Note.newBuilder();
@@ -94,11 +87,36 @@ class ReplacedKeysTest extends ApiTest {
           .addAllDigests(IntStream.range(from, from + batch).mapToObj("%032x"::formatted).toList());
       api.audit.submit(note.build()).join();
     }
-    api.audit.submit(FreshKey.after(1, "olga").rotation()).join();
+    JsonNode latest = api.get("/v1/erasures/1/certificate").json();
+    api.post("/v1/public-key/rotate", "");
 
-    Throwable objection = catchThrowable(() -> verify(forged(certificate)));
+    assertThat(api.get("/v1/public-key").text().lines().filter(line -> line.matches("\\w{32}")))
+        .hasSize(SignedRecords.MOST_LISTED);
+    JsonNode forged = forged(certificate);
+    assertThatThrownBy(() -> verify(forged)).hasMessageContaining("no record");
+    assertThatThrownBy(() -> verify(forged, keysFor(forged))).hasMessageContaining("no record");
+    assertThat(verify(latest, keysFor(latest))).isEqualTo(latest);
+  }
 
-    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
+  @Test
+  void norForACheckpointThatWasNeverHandedOut() throws Exception {
+    JsonNode checkpoint = api.get("/v1/audit/checkpoint").json();
+    api.post("/v1/public-key/rotate", "");
+
+    assertThat(verify(checkpoint)).isEqualTo(checkpoint);
+    assertThatThrownBy(() -> verify(forged(checkpoint))).hasMessageContaining("no record");
+  }
+
+  @Test
+  void norForOneThatIsSwappedIntoATrueExport() throws Exception {
+    JsonNode checkpoint = api.get("/v1/audit/checkpoint").json();
+    api.post("/v1/public-key/rotate", "");
+    String export = api.get("/v1/audit/export").text();
+    String swapped = export.replace(checkpoint.toString(), forged(checkpoint).toString());
+
+    assertThat(ExportCheck.verify(stream(export), keys(""), null).entries()).isPositive();
+    assertThatThrownBy(() -> ExportCheck.verify(stream(swapped), keys(""), null))
+        .hasMessageContaining("signed again");
   }
 
   private static Note slow(Note note) {
@@ -111,12 +129,30 @@ class ReplacedKeysTest extends ApiTest {
   private JsonNode forged(JsonNode real) {
     ObjectNode body = real.deepCopy();
     body.put("cluster", "another").remove("signature");
-    return stolen.sign(
-        real.equals(certificate) ? DocumentType.CERTIFICATE : DocumentType.AUDIT_EXPORT, body);
+    DocumentType type =
+        real.equals(certificate)
+            ? DocumentType.CERTIFICATE
+            : real.has("after") ? DocumentType.AUDIT_EXPORT : DocumentType.CHECKPOINT;
+    return stolen.sign(type, body);
   }
 
   private JsonNode verify(JsonNode document) throws Exception {
-    return KeyRing.fromPem(api.get("/v1/public-key").text())
-        .verify(document.toString().getBytes(UTF_8), DocumentType.values());
+    return verify(document, keys(""));
+  }
+
+  private static JsonNode verify(JsonNode document, KeyRing keys) {
+    return keys.verify(document.toString().getBytes(UTF_8), DocumentType.values());
+  }
+
+  private KeyRing keysFor(JsonNode document) throws Exception {
+    return keys("?digest=" + ExportCheck.digestOf(stream(document.toPrettyString()), 1 << 20));
+  }
+
+  private KeyRing keys(String query) throws Exception {
+    return KeyRing.fromPem(api.get("/v1/public-key" + query).text());
+  }
+
+  private static InputStream stream(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
   }
 }

@@ -44,16 +44,16 @@ class NotesTest {
         RocksTable other = RocksTable.empty(folder.resolve("other"))) {
       AuditState rotated = new AuditState(one);
       AuditState forked = new AuditState(other);
-      Note first = FreshKey.after(0, "olga").rotation();
+      Note first = FreshKey.after(0, "olga").note();
       String id = Notes.idOf(first.getKey().getKey());
-      List.of(first, signed(id, "aa"), FreshKey.after(1, "olga").rotation(), signed(id, "bb"))
+      List.of(first, signed(id, "aa"), FreshKey.after(1, "olga").note(), signed(id, "bb"))
           .forEach(rotated.notes()::apply);
       List.of(first, signed(id, "cc")).forEach(forked.notes()::apply);
 
       new AuditMerge(rotated, forked).keys();
 
-      assertThat(rotated.notes().signed().digests(id)).containsExactly("aa", "cc");
-      assertThat(rotated.notes().keys().get(0).getRecorded()).isTrue();
+      assertThat(rotated.notes().signed().digests(id, "", 9)).containsExactly("aa", "cc");
+      assertThat(rotated.notes().signed().digests(id, "aa", 9)).containsExactly("cc");
     }
   }
 

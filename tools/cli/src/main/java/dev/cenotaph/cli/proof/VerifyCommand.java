@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = {
       "Check a certificate, a checkpoint or an audit export, with no cluster.",
-      "Exits with 1 if anything in it was changed."
+      "Exits with 1 if anything in it was changed, or a replaced key signed it off the record."
     },
     sortOptions = false,
     footerHeading = "%nExamples:%n",
@@ -41,7 +41,7 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
-  private static final int MAX_DOCUMENT_BYTES = 32 << 20;
+  static final int MAX_DOCUMENT_BYTES = 32 << 20;
 
   @Spec CommandSpec spec;
 
@@ -140,7 +140,7 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /** A FileInputStream, because Files.newInputStream cannot be buffered on a pipe. */
-  private static InputStream open(Path path) throws IOException {
+  static InputStream open(Path path) throws IOException {
     checkArgument(Files.isReadable(path) && !Files.isDirectory(path), "Cannot read %s", path);
     return new BufferedInputStream(new FileInputStream(path.toFile()));
   }

@@ -25,6 +25,11 @@ public record ProofCalls(HttpApi api) {
     return new String(fetch("/v1/public-key"), UTF_8);
   }
 
+  /** The keys, with no record but that of the document with this digest. */
+  public String publicKeyFor(String digest) throws IOException {
+    return new String(fetch("/v1/public-key?digest=" + digest), UTF_8);
+  }
+
   /** Gives the new key's id. */
   public String rotateKey() throws IOException {
     return api.postToAuthority("/v1/public-key/rotate").path("key_id").asText();
